@@ -474,9 +474,11 @@ type UpdateJobRequest struct {
 	Resume             bool    `protobuf:"varint,5,opt,name=resume" json:"resume,omitempty"`
 	// Replaces JobSpec.output_identities, so that a host writes the output of a job that has lost its client.
 	OutputIdentities []*DirectoryIdentity `protobuf:"bytes,6,rep,name=output_identities,json=outputIdentities" json:"output_identities,omitempty"`
-	InitialState     *InitialJobState     `protobuf:"bytes,15,opt,name=initial_state,json=initialState" json:"initial_state,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With resume, for a job that has ended: it continues from Job.pre_stall_checkpoint, and its later work is discarded.
+	IsBeforeStall bool             `protobuf:"varint,295,opt,name=is_before_stall,json=isBeforeStall" json:"is_before_stall,omitempty"`
+	InitialState  *InitialJobState `protobuf:"bytes,15,opt,name=initial_state,json=initialState" json:"initial_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateJobRequest) Reset() {
@@ -549,6 +551,13 @@ func (x *UpdateJobRequest) GetOutputIdentities() []*DirectoryIdentity {
 		return x.OutputIdentities
 	}
 	return nil
+}
+
+func (x *UpdateJobRequest) GetIsBeforeStall() bool {
+	if x != nil {
+		return x.IsBeforeStall
+	}
+	return false
 }
 
 func (x *UpdateJobRequest) GetInitialState() *InitialJobState {
@@ -1041,7 +1050,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x0fInitialJobState\x12'\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x11.gang.v1.JobStateR\x05state\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
-	"\trank_host\x18\x03 \x01(\tR\brankHost\"\xdb\x02\n" +
+	"\trank_host\x18\x03 \x01(\tR\brankHost\"\x84\x03\n" +
 	"\x10UpdateJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x128\n" +
 	"\n" +
@@ -1049,7 +1058,8 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\bpriority\x18\x03 \x01(\x05B\x05\xaa\x01\x02\b\x01R\bpriority\x128\n" +
 	"\x15memory_bytes_per_rank\x18\x04 \x01(\x04B\x05\xaa\x01\x02\b\x01R\x12memoryBytesPerRank\x12\x16\n" +
 	"\x06resume\x18\x05 \x01(\bR\x06resume\x12G\n" +
-	"\x11output_identities\x18\x06 \x03(\v2\x1a.gang.v1.DirectoryIdentityR\x10outputIdentities\x12=\n" +
+	"\x11output_identities\x18\x06 \x03(\v2\x1a.gang.v1.DirectoryIdentityR\x10outputIdentities\x12'\n" +
+	"\x0fis_before_stall\x18\xa7\x02 \x01(\bR\risBeforeStall\x12=\n" +
 	"\rinitial_state\x18\x0f \x01(\v2\x18.gang.v1.InitialJobStateR\finitialState\"2\n" +
 	"\x0fListJobsRequest\x12\x1f\n" +
 	"\vactive_only\x18\x01 \x01(\bR\n" +

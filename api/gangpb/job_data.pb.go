@@ -782,6 +782,298 @@ func (x *WriteStdinResponse) GetEndOfFile() bool {
 	return false
 }
 
+type GetStacksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	// Unset selects all ranks.
+	Rank          *uint32 `protobuf:"varint,2,opt,name=rank" json:"rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStacksRequest) Reset() {
+	*x = GetStacksRequest{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStacksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStacksRequest) ProtoMessage() {}
+
+func (x *GetStacksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStacksRequest.ProtoReflect.Descriptor instead.
+func (*GetStacksRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetStacksRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *GetStacksRequest) GetRank() uint32 {
+	if x != nil && x.Rank != nil {
+		return *x.Rank
+	}
+	return 0
+}
+
+type Stacks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranks         []*RankStacks          `protobuf:"bytes,1,rep,name=ranks" json:"ranks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stacks) Reset() {
+	*x = Stacks{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stacks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stacks) ProtoMessage() {}
+
+func (x *Stacks) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stacks.ProtoReflect.Descriptor instead.
+func (*Stacks) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Stacks) GetRanks() []*RankStacks {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
+type RankStacks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rank  uint32                 `protobuf:"varint,1,opt,name=rank" json:"rank,omitempty"`
+	// By process, with each main thread first.
+	Threads []*ThreadStack `protobuf:"bytes,2,rep,name=threads" json:"threads,omitempty"`
+	// Why there are no threads.
+	Error         string `protobuf:"bytes,3,opt,name=error" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RankStacks) Reset() {
+	*x = RankStacks{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RankStacks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RankStacks) ProtoMessage() {}
+
+func (x *RankStacks) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RankStacks.ProtoReflect.Descriptor instead.
+func (*RankStacks) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RankStacks) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *RankStacks) GetThreads() []*ThreadStack {
+	if x != nil {
+		return x.Threads
+	}
+	return nil
+}
+
+func (x *RankStacks) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type ThreadStack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the thread's process.
+	Program      string `protobuf:"bytes,1,opt,name=program" json:"program,omitempty"`
+	IsMainThread bool   `protobuf:"varint,2,opt,name=is_main_thread,json=isMainThread" json:"is_main_thread,omitempty"`
+	// The innermost is first.
+	Frames        []*StackFrame `protobuf:"bytes,3,rep,name=frames" json:"frames,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ThreadStack) Reset() {
+	*x = ThreadStack{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ThreadStack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ThreadStack) ProtoMessage() {}
+
+func (x *ThreadStack) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ThreadStack.ProtoReflect.Descriptor instead.
+func (*ThreadStack) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ThreadStack) GetProgram() string {
+	if x != nil {
+		return x.Program
+	}
+	return ""
+}
+
+func (x *ThreadStack) GetIsMainThread() bool {
+	if x != nil {
+		return x.IsMainThread
+	}
+	return false
+}
+
+func (x *ThreadStack) GetFrames() []*StackFrame {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
+type StackFrame struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the file has no symbol for it.
+	Function string `protobuf:"bytes,1,opt,name=function" json:"function,omitempty"`
+	// The executable or library, as the rank sees it, and the instruction's address within it.
+	Path    string `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
+	Address uint64 `protobuf:"varint,3,opt,name=address" json:"address,omitempty"`
+	// FILE:LINE, if the file has debugging information.
+	SourceLocation string `protobuf:"bytes,4,opt,name=source_location,json=sourceLocation" json:"source_location,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StackFrame) Reset() {
+	*x = StackFrame{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StackFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StackFrame) ProtoMessage() {}
+
+func (x *StackFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StackFrame.ProtoReflect.Descriptor instead.
+func (*StackFrame) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StackFrame) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *StackFrame) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *StackFrame) GetAddress() uint64 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *StackFrame) GetSourceLocation() string {
+	if x != nil {
+		return x.SourceLocation
+	}
+	return ""
+}
+
 var File_api_gangpb_job_data_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_data_proto_rawDesc = "" +
@@ -833,10 +1125,30 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"H\n" +
 	"\x12WriteStdinResponse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1e\n" +
-	"\vend_of_file\x18\x02 \x01(\bR\tendOfFile*9\n" +
+	"\vend_of_file\x18\x02 \x01(\bR\tendOfFile\"D\n" +
+	"\x10GetStacksRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x19\n" +
+	"\x04rank\x18\x02 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04rank\"3\n" +
+	"\x06Stacks\x12)\n" +
+	"\x05ranks\x18\x01 \x03(\v2\x13.gang.v1.RankStacksR\x05ranks\"f\n" +
+	"\n" +
+	"RankStacks\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\rR\x04rank\x12.\n" +
+	"\athreads\x18\x02 \x03(\v2\x14.gang.v1.ThreadStackR\athreads\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"z\n" +
+	"\vThreadStack\x12\x18\n" +
+	"\aprogram\x18\x01 \x01(\tR\aprogram\x12$\n" +
+	"\x0eis_main_thread\x18\x02 \x01(\bR\fisMainThread\x12+\n" +
+	"\x06frames\x18\x03 \x03(\v2\x13.gang.v1.StackFrameR\x06frames\"\x7f\n" +
+	"\n" +
+	"StackFrame\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\x04R\aaddress\x12'\n" +
+	"\x0fsource_location\x18\x04 \x01(\tR\x0esourceLocation*9\n" +
 	"\tLogStream\x12\x15\n" +
 	"\x11LOG_STREAM_STDOUT\x10\x00\x12\x15\n" +
-	"\x11LOG_STREAM_STDERR\x10\x012\xb7\x04\n" +
+	"\x11LOG_STREAM_STDERR\x10\x012\xf0\x04\n" +
 	"\aJobData\x12D\n" +
 	"\vUploadInput\x12\x1b.gang.v1.UploadInputRequest\x1a\x16.google.protobuf.Empty(\x01\x12B\n" +
 	"\x0eDownloadOutput\x12\x1e.gang.v1.DownloadOutputRequest\x1a\x0e.gang.v1.Chunk0\x01\x129\n" +
@@ -845,7 +1157,8 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"WriteStdin\x12\x1a.gang.v1.WriteStdinRequest\x1a\x1b.gang.v1.WriteStdinResponse\x12>\n" +
 	"\tHoldStdin\x12\x19.gang.v1.HoldStdinRequest\x1a\x16.google.protobuf.Empty\x12<\n" +
 	"\aPutFile\x12\x17.gang.v1.PutFileRequest\x1a\x16.google.protobuf.Empty(\x01\x12=\n" +
-	"\vGetTimeline\x12\x1b.gang.v1.GetTimelineRequest\x1a\x11.gang.v1.Timeline\x12c\n" +
+	"\vGetTimeline\x12\x1b.gang.v1.GetTimelineRequest\x1a\x11.gang.v1.Timeline\x127\n" +
+	"\tGetStacks\x12\x19.gang.v1.GetStacksRequest\x1a\x0f.gang.v1.Stacks\x12c\n" +
 	"\x14CheckSharedDirectory\x12$.gang.v1.CheckSharedDirectoryRequest\x1a%.gang.v1.CheckSharedDirectoryResponseB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
@@ -861,7 +1174,7 @@ func file_api_gangpb_job_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_job_data_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_gangpb_job_data_proto_goTypes = []any{
 	(LogStream)(0),                       // 0: gang.v1.LogStream
 	(*CheckSharedDirectoryRequest)(nil),  // 1: gang.v1.CheckSharedDirectoryRequest
@@ -876,34 +1189,44 @@ var file_api_gangpb_job_data_proto_goTypes = []any{
 	(*WriteStdinRequest)(nil),            // 10: gang.v1.WriteStdinRequest
 	(*HoldStdinRequest)(nil),             // 11: gang.v1.HoldStdinRequest
 	(*WriteStdinResponse)(nil),           // 12: gang.v1.WriteStdinResponse
-	(*GetTimelineRequest)(nil),           // 13: gang.v1.GetTimelineRequest
-	(*emptypb.Empty)(nil),                // 14: google.protobuf.Empty
-	(*Timeline)(nil),                     // 15: gang.v1.Timeline
+	(*GetStacksRequest)(nil),             // 13: gang.v1.GetStacksRequest
+	(*Stacks)(nil),                       // 14: gang.v1.Stacks
+	(*RankStacks)(nil),                   // 15: gang.v1.RankStacks
+	(*ThreadStack)(nil),                  // 16: gang.v1.ThreadStack
+	(*StackFrame)(nil),                   // 17: gang.v1.StackFrame
+	(*GetTimelineRequest)(nil),           // 18: gang.v1.GetTimelineRequest
+	(*emptypb.Empty)(nil),                // 19: google.protobuf.Empty
+	(*Timeline)(nil),                     // 20: gang.v1.Timeline
 }
 var file_api_gangpb_job_data_proto_depIdxs = []int32{
 	0,  // 0: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
 	8,  // 1: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
-	3,  // 2: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
-	5,  // 3: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
-	7,  // 4: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
-	10, // 5: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
-	11, // 6: gang.v1.JobData.HoldStdin:input_type -> gang.v1.HoldStdinRequest
-	4,  // 7: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
-	13, // 8: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
-	1,  // 9: gang.v1.JobData.CheckSharedDirectory:input_type -> gang.v1.CheckSharedDirectoryRequest
-	14, // 10: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
-	6,  // 11: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
-	9,  // 12: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
-	12, // 13: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
-	14, // 14: gang.v1.JobData.HoldStdin:output_type -> google.protobuf.Empty
-	14, // 15: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
-	15, // 16: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
-	2,  // 17: gang.v1.JobData.CheckSharedDirectory:output_type -> gang.v1.CheckSharedDirectoryResponse
-	10, // [10:18] is the sub-list for method output_type
-	2,  // [2:10] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	15, // 2: gang.v1.Stacks.ranks:type_name -> gang.v1.RankStacks
+	16, // 3: gang.v1.RankStacks.threads:type_name -> gang.v1.ThreadStack
+	17, // 4: gang.v1.ThreadStack.frames:type_name -> gang.v1.StackFrame
+	3,  // 5: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
+	5,  // 6: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
+	7,  // 7: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
+	10, // 8: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
+	11, // 9: gang.v1.JobData.HoldStdin:input_type -> gang.v1.HoldStdinRequest
+	4,  // 10: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
+	18, // 11: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
+	13, // 12: gang.v1.JobData.GetStacks:input_type -> gang.v1.GetStacksRequest
+	1,  // 13: gang.v1.JobData.CheckSharedDirectory:input_type -> gang.v1.CheckSharedDirectoryRequest
+	19, // 14: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
+	6,  // 15: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
+	9,  // 16: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
+	12, // 17: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
+	19, // 18: gang.v1.JobData.HoldStdin:output_type -> google.protobuf.Empty
+	19, // 19: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
+	20, // 20: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
+	14, // 21: gang.v1.JobData.GetStacks:output_type -> gang.v1.Stacks
+	2,  // 22: gang.v1.JobData.CheckSharedDirectory:output_type -> gang.v1.CheckSharedDirectoryResponse
+	14, // [14:23] is the sub-list for method output_type
+	5,  // [5:14] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_data_proto_init() }
@@ -918,7 +1241,7 @@ func file_api_gangpb_job_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_data_proto_rawDesc), len(file_api_gangpb_job_data_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	JobData_HoldStdin_FullMethodName            = "/gang.v1.JobData/HoldStdin"
 	JobData_PutFile_FullMethodName              = "/gang.v1.JobData/PutFile"
 	JobData_GetTimeline_FullMethodName          = "/gang.v1.JobData/GetTimeline"
+	JobData_GetStacks_FullMethodName            = "/gang.v1.JobData/GetStacks"
 	JobData_CheckSharedDirectory_FullMethodName = "/gang.v1.JobData/CheckSharedDirectory"
 )
 
@@ -55,6 +56,8 @@ type JobDataClient interface {
 	PutFile(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PutFileRequest, emptypb.Empty], error)
 	// GetTimeline returns the ranks' recent timings, on the coordinator's host.
 	GetTimeline(ctx context.Context, in *GetTimelineRequest, opts ...grpc.CallOption) (*Timeline, error)
+	// GetStacks returns the call stacks of the job's ranks on this host. It stops each of them for a moment.
+	GetStacks(ctx context.Context, in *GetStacksRequest, opts ...grpc.CallOption) (*Stacks, error)
 	// CheckSharedDirectory compares a directory of the caller's machine with the one that the caller's jobs find on this host.
 	CheckSharedDirectory(ctx context.Context, in *CheckSharedDirectoryRequest, opts ...grpc.CallOption) (*CheckSharedDirectoryResponse, error)
 }
@@ -161,6 +164,16 @@ func (c *jobDataClient) GetTimeline(ctx context.Context, in *GetTimelineRequest,
 	return out, nil
 }
 
+func (c *jobDataClient) GetStacks(ctx context.Context, in *GetStacksRequest, opts ...grpc.CallOption) (*Stacks, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Stacks)
+	err := c.cc.Invoke(ctx, JobData_GetStacks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *jobDataClient) CheckSharedDirectory(ctx context.Context, in *CheckSharedDirectoryRequest, opts ...grpc.CallOption) (*CheckSharedDirectoryResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CheckSharedDirectoryResponse)
@@ -196,6 +209,8 @@ type JobDataServer interface {
 	PutFile(grpc.ClientStreamingServer[PutFileRequest, emptypb.Empty]) error
 	// GetTimeline returns the ranks' recent timings, on the coordinator's host.
 	GetTimeline(context.Context, *GetTimelineRequest) (*Timeline, error)
+	// GetStacks returns the call stacks of the job's ranks on this host. It stops each of them for a moment.
+	GetStacks(context.Context, *GetStacksRequest) (*Stacks, error)
 	// CheckSharedDirectory compares a directory of the caller's machine with the one that the caller's jobs find on this host.
 	CheckSharedDirectory(context.Context, *CheckSharedDirectoryRequest) (*CheckSharedDirectoryResponse, error)
 	mustEmbedUnimplementedJobDataServer()
@@ -228,6 +243,9 @@ func (UnimplementedJobDataServer) PutFile(grpc.ClientStreamingServer[PutFileRequ
 }
 func (UnimplementedJobDataServer) GetTimeline(context.Context, *GetTimelineRequest) (*Timeline, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTimeline not implemented")
+}
+func (UnimplementedJobDataServer) GetStacks(context.Context, *GetStacksRequest) (*Stacks, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStacks not implemented")
 }
 func (UnimplementedJobDataServer) CheckSharedDirectory(context.Context, *CheckSharedDirectoryRequest) (*CheckSharedDirectoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckSharedDirectory not implemented")
@@ -343,6 +361,24 @@ func _JobData_GetTimeline_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _JobData_GetStacks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetStacksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(JobDataServer).GetStacks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: JobData_GetStacks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(JobDataServer).GetStacks(ctx, req.(*GetStacksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _JobData_CheckSharedDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CheckSharedDirectoryRequest)
 	if err := dec(in); err != nil {
@@ -379,6 +415,10 @@ var JobData_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetTimeline",
 			Handler:    _JobData_GetTimeline_Handler,
+		},
+		{
+			MethodName: "GetStacks",
+			Handler:    _JobData_GetStacks_Handler,
 		},
 		{
 			MethodName: "CheckSharedDirectory",

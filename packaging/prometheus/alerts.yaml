@@ -22,6 +22,10 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Job {{ $labels.job_name }} cannot save a checkpoint, and stands still."}
+      - alert: GangJobStalled
+        expr: max by (job_id, job_name) (gang_job_stall_seconds) > 120
+        labels: {severity: critical}
+        annotations: {summary: "All ranks of job {{ $labels.job_name }} wait in MPI calls. See gang stack {{ $labels.job_id }}."}
       - alert: GangJobRecoveryStalled
         expr: max(gang_jobs{state="recovering"}) > 0
         for: 10m

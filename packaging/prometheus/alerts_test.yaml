@@ -13,6 +13,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No manager leads. Jobs are held after one checkpoint interval."}
+  - name: a stall is reported until it ends
+    interval: 1m
+    input_series:
+      - {series: 'gang_job_stall_seconds{job_id="j1", job_name="atlantic"}', values: "0 70 130 0"}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: GangJobStalled}
+      - eval_time: 2m
+        alertname: GangJobStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, job_id: j1, job_name: atlantic}
+            exp_annotations: {summary: "All ranks of job atlantic wait in MPI calls. See gang stack j1."}
+      - {eval_time: 3m, alertname: GangJobStalled}
   - name: a hold outlasts a change of leader
     interval: 1m
     input_series:

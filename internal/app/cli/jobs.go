@@ -98,6 +98,8 @@ type rankView struct {
 	Rank int    `json:"rank"`
 	Host string `json:"host"`
 	PID  int32  `json:"pid"`
+	// MemoryBytes is omitted until it is known.
+	MemoryBytes uint64 `json:"memory_bytes,omitempty"`
 }
 
 type checkpointView struct {
@@ -115,6 +117,7 @@ type progressView struct {
 	WorkAtRiskSeconds float64 `json:"work_at_risk_seconds"`
 	Held              bool    `json:"held"`
 	Mitigation        string  `json:"mitigation"`
+	StallSeconds      float64 `json:"stall_seconds,omitempty"`
 }
 
 func newJobView(job *gangpb.Job) jobView {
@@ -146,6 +149,9 @@ func newJobView(job *gangpb.Job) jobView {
 	}
 	for rank, placement := range job.ListRankPlacements() {
 		v.Ranks = append(v.Ranks, rankView{Rank: rank, Host: placement.GetHost(), PID: placement.GetPid()})
+		if sizes := job.GetProgress().GetRankMemoryMebibytes(); rank < len(sizes) {
+			v.Ranks[rank].MemoryBytes = uint64(sizes[rank]) << 20
+		}
 	}
 	if job.GetState() == gangpb.JobState_JOB_STATE_UPLOADING {
 		v.Reason = cmp.Or(v.Reason, "the input is being uploaded")
@@ -167,6 +173,7 @@ func newJobView(job *gangpb.Job) jobView {
 			StepSeconds:       progress.GetStepTime().AsDuration().Seconds(),
 			QuietStepSeconds:  progress.GetQuietStepTime().AsDuration().Seconds(),
 			WorkAtRiskSeconds: progress.GetWorkAtRisk().AsDuration().Seconds(),
+			StallSeconds:      progress.GetStallDuration().AsDuration().Seconds(),
 			Held:              progress.GetHeld(),
 			Mitigation:        progress.GetMitigation(),
 		}
@@ -237,6 +244,9 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 		fields.addField("Checkpoint", fmt.Sprintf("%d, saved %s, %s stored, paused for %s", checkpoint.GetId(),
 			humanize.Time(checkpoint.GetCommitTime().AsTime()), humanize.IBytes(checkpoint.GetStoredBytes()), formatDuration(checkpoint.GetPause().AsDuration())))
 	}
+	if checkpoint := v.job.GetPreStallCheckpoint(); checkpoint != nil {
+		fields.addField("Before the stall", fmt.Sprintf("checkpoint %d; once the job has ended, `gang resume --before-stall` continues from it", checkpoint.GetId()))
+	}
 	fields.addField("Work at risk", v.formatWorkAtRisk())
 	fields.addField("Step time", v.formatStepTime())
 	fields.addField("Goodput", v.formatGoodput())
@@ -248,10 +258,14 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 	fmt.Fprintln(output)
 	ranks := newTable(output)
 	if hasHeader {
-		ranks.addRow("RANK", "HOST", "PID")
+		ranks.addRow("RANK", "HOST", "PID", "MEMORY")
 	}
 	for _, rank := range v.Ranks {
-		ranks.addRow(strconv.Itoa(rank.Rank), rank.Host, strconv.Itoa(int(rank.PID)))
+		memory := ""
+		if rank.MemoryBytes > 0 {
+			memory = humanize.IBytes(rank.MemoryBytes)
+		}
+		ranks.addRow(strconv.Itoa(rank.Rank), rank.Host, strconv.Itoa(int(rank.PID)), memory)
 	}
 	return ranks.flush()
 }
@@ -262,6 +276,9 @@ func (v jobView) formatReason() string {
 	}
 	if request := v.job.GetStopRequest(); request != nil && !v.job.GetState().IsFinal() {
 		return "ending: " + request.GetReason()
+	}
+	if stall := v.job.GetProgress().GetStallDuration(); stall != nil {
+		return fmt.Sprintf("stalled for %s: all ranks wait in MPI calls; `gang stack` shows where", formatDuration(stall.AsDuration()))
 	}
 	return v.Reason
 }
@@ -329,6 +346,9 @@ func addSpecFields(fields table, spec *gangpb.JobSpec) {
 	fields.addField("Mounts", shellquote.Join(spec.GetMounts()...))
 	if spec.GetTimeLimit() != nil {
 		fields.addField("Time limit", spec.GetTimeLimit().AsDuration().String())
+	}
+	if spec.GetStallTimeout() != nil {
+		fields.addField("Stall timeout", spec.GetStallTimeout().AsDuration().String())
 	}
 	if spec.GetPriority() != 0 {
 		fields.addField("Priority", strconv.Itoa(int(spec.GetPriority())))

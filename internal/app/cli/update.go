@@ -18,6 +18,7 @@ import (
 type jobUpdate struct {
 	command       *cobra.Command
 	resume        bool
+	isBeforeStall bool
 	timeLimit     config.Duration
 	memoryPerRank config.Size
 	priority      int32
@@ -28,6 +29,7 @@ func (a *application) newResumeCommand() *cobra.Command {
 	command := a.newJobUpdateCommand("resume", "Continue a suspended, failed or canceled job from its newest checkpoint", update, describeJob)
 	command.Example += "\n  gang resume atlantic --time-limit 14h\n  gang resume atlantic --memory-per-rank 12GiB"
 	command.Flags().Var(&update.memoryPerRank, "memory-per-rank", "new memory limit of each rank")
+	command.Flags().BoolVar(&update.isBeforeStall, "before-stall", false, "continue an ended job from the last checkpoint before its stall, and discard the later ones")
 	return command
 }
 
@@ -70,7 +72,7 @@ func (a *application) warnOfIncompleteStdin(ctx context.Context, cluster *client
 }
 
 func (u *jobUpdate) buildRequest(idOrName string) *gangpb.UpdateJobRequest {
-	request, flags := &gangpb.UpdateJobRequest{Job: idOrName, Resume: u.resume}, u.command.Flags()
+	request, flags := &gangpb.UpdateJobRequest{Job: idOrName, Resume: u.resume, IsBeforeStall: u.isBeforeStall}, u.command.Flags()
 	if flags.Changed("time-limit") {
 		request.TimeLimit = durationpb.New(time.Duration(u.timeLimit))
 	}

@@ -115,6 +115,9 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 	if warning := job.WarningSignal; warning.Signal != 0 {
 		spec.WarningSignal = &gangpb.WarningSignal{Number: int32(warning.Signal), LeadTime: durationpb.New(time.Duration(warning.LeadTime))}
 	}
+	if job.StallTimeout > 0 {
+		spec.StallTimeout = durationpb.New(time.Duration(job.StallTimeout))
+	}
 	if job.TimeLimit > 0 {
 		spec.TimeLimit = durationpb.New(time.Duration(job.TimeLimit))
 	}

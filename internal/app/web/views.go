@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -52,6 +53,8 @@ type jobView struct {
 	Reason             string        `json:"reason"`
 	Mitigation         string        `json:"mitigation"`
 	IsBatch            bool          `json:"is_batch"`
+	StallSeconds       float64       `json:"stall_seconds"`
+	MaxRankMemoryBytes uint64        `json:"max_rank_memory_bytes"`
 	IsHeld             bool          `json:"is_held"`
 	RankCount          int           `json:"rank_count"`
 	Priority           int32         `json:"priority"`
@@ -173,6 +176,7 @@ func (s *server) newJobView(job *gangpb.Job) jobView {
 		ID: job.GetId(), Name: spec.GetName(), Owner: job.GetOwner().GetName(), State: describeState(job),
 		Reason: describeReason(job), StoppedSeconds: job.GetStoppedSeconds(), Mitigation: progress.GetMitigation(),
 		IsBatch: spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH, IsHeld: progress.GetHeld(),
+		StallSeconds: progress.GetStallDuration().AsDuration().Seconds(), MaxRankMemoryBytes: uint64(slices.Max(append([]uint32{0}, progress.GetRankMemoryMebibytes()...))) << 20,
 		RankCount: spec.CountRanks(), Priority: spec.GetPriority(), Incarnation: job.GetIncarnation(), Checkpoint: job.GetCheckpoint().GetId(),
 		SubmitMilliseconds: convertTime(job.GetSubmitTime()), StartMilliseconds: convertTime(job.GetStartTime()), EndMilliseconds: convertTime(job.GetEndTime()),
 		StepSeconds: progress.GetStepTime().AsDuration().Seconds(), QuietStepSeconds: progress.GetQuietStepTime().AsDuration().Seconds(),

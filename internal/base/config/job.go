@@ -41,6 +41,7 @@ type Job struct {
 	MemoryPerRank      Size
 	CheckpointInterval Duration
 	TimeLimit          Duration
+	StallTimeout       Duration
 	WarningSignal      WarningSignal
 	Priority           int32
 	// Environment has entries NAME=VALUE, or NAME for the submitter's value.
@@ -105,6 +106,7 @@ func (j *Job) AddFlags(flags *pflag.FlagSet) {
 	flags.Var(&j.MemoryPerRank, "memory-per-rank", "memory limit of each rank")
 	flags.Var(&j.CheckpointInterval, "checkpoint-interval", "most work that a host failure may cost")
 	flags.Var(Choice{&j.Mitigation, []string{MitigationAuto, MitigationOff}}, "mitigation", "throttle noisy neighbors and migrate stragglers")
+	flags.Var(&j.StallTimeout, "stall-timeout", "after a stall this long, restart the job once if its checkpoint precedes the stall, and otherwise fail it")
 	flags.Var(&j.WarningSignal, "signal", "send this signal to all ranks before the time limit, as in USR1@5m (default time: 60s)")
 	flags.BoolVar(&j.RunsOnce, "once", j.RunsOnce, "run the program once, as a job script whose mpirun, mpiexec and srun start ranks on the slots of -n")
 	flags.BoolVar(&j.NoQueue, "no-queue", j.NoQueue, "exit with 3 if the job cannot start now")

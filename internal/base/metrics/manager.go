@@ -148,6 +148,10 @@ func emitActiveJob(emit emitter, job *gangpb.Job, goodput float64) {
 	emit.setGauge("gang_job_step_seconds", "Recent duration of a step, or 0 if unknown.", progress.GetStepTime().AsDuration().Seconds(), labels...)
 	emit.setGauge("gang_job_work_at_risk_seconds", "Running time since the newest saved cut.", progress.GetWorkAtRisk().AsDuration().Seconds(), labels...)
 	emit.setGauge("gang_job_held", "Whether the job waits for an overdue checkpoint.", convertBool(progress.GetHeld()), labels...)
+	emit.setGauge("gang_job_stall_seconds", "Duration of the job's current stall, or 0.", progress.GetStallDuration().AsDuration().Seconds(), labels...)
+	if sizes := progress.GetRankMemoryMebibytes(); len(sizes) > 0 {
+		emit.setGauge("gang_job_max_rank_memory_bytes", "Anonymous memory of the job's largest rank.", float64(slices.Max(sizes))*(1<<20), labels...)
+	}
 	for _, loss := range job.GetTimeAccount().ListLosses() {
 		// A rollback absorbs the other losses since the cut, so this is not a counter.
 		emit.setGauge("gang_job_lost_seconds", "Time that the job has lost, by cause.", loss.Seconds, slices.Concat(labels, []string{"cause", loss.Cause})...)

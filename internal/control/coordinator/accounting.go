@@ -45,6 +45,7 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 	case c.mitigator.IsDisturbed():
 		interval.Activity = goodput.Noise
 	}
+	interval.Wait = c.classifyWait(interval)
 	c.ledger.Add(interval)
 }
 
@@ -55,6 +56,7 @@ func (c *Coordinator) recordSamples(host string, samples []*stragglerpb.RankSamp
 		if c.job.FindRankHost(sample.Rank) == host {
 			c.timeline.Observe(c.now, sample, isStopped)
 			c.ledger.Observe(sample)
+			c.stall.observe(sample.Rank, sample)
 		}
 	}
 }

@@ -85,6 +85,7 @@ type Coordinator struct {
 	checkpointTasks, migrationTasks []Task
 
 	schedule  cutSchedule
+	stall     stallDetector
 	ending    ending
 	mitigator *straggler.Mitigator
 	// failedDestinations are those of the moves that have failed since the last one succeeded.
@@ -131,6 +132,9 @@ func (c *Coordinator) Apply(now time.Time, event Event) Effects {
 	if c.isRunning() {
 		c.sendSignals()
 	}
+	if c.isRunning() && !c.ending.isPending() && !c.isInOutage() {
+		c.checkStall()
+	}
 	if !c.isOver() && !c.isInOutage() {
 		c.advanceEnding()
 	}
@@ -163,6 +167,7 @@ func (c *Coordinator) GetProgress() *gangpb.JobProgress {
 	progress.WorkAtRisk = durationpb.New(c.getWorkAtRisk())
 	progress.Held, progress.IsEnding = c.isHeld(), c.ending.isPending()
 	progress.Incarnation, progress.Outage = c.job.Incarnation, c.describeOutage()
+	c.addRankProgress(progress)
 	progress.TimeAccount = c.ledger.ComputeAccount()
 	return progress
 }

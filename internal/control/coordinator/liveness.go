@@ -101,6 +101,7 @@ func (c *Coordinator) observeExit(exit *workerpb.RankExit) {
 			Cause:  &gangpb.Cause{Kind: gangpb.CauseUnexplainedKill, Host: c.job.FindRankHost(exit.Rank)},
 		})
 	}
+	c.recordExitForStall(exit)
 	c.ending.recordExit(c.now, exit)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/coordinator"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
@@ -36,6 +37,9 @@ import (
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
 //	advance DURATION unreachable=(a,b)        the same, while the first host reports that it cannot reach the second
+//	advance DURATION waiting=(a) finished=(b) the ranks on these hosts have these wait states, and the others complete calls
+//	run ... stall-timeout=SECONDS             the job has this stall timeout
+//	stall                                     print the stall in the job's progress, and the time lost to stalls
 //	outage                                    print the outage in the job's progress, and the time lost to outages
 //	signal at=SECONDS [kill]                  record a signal that incarnation 1 got at this running time
 //	exit rank=N [code=N] [killed]
@@ -93,6 +97,9 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 	case "outage":
 		progress := s.core.GetProgress()
 		s.lines = []string{fmt.Sprintf("for %v: %v; lost %.1fs", progress.Outage.GetDuration().AsDuration(), progress.Outage.ListHosts(), progress.TimeAccount.OutageSeconds)}
+	case "stall":
+		progress := s.core.GetProgress()
+		s.lines = []string{fmt.Sprintf("for %v; lost %.0fs", progress.StallDuration.AsDuration().Round(time.Second), progress.TimeAccount.StallSeconds)}
 	case "exit":
 		code := int32(getArgument[int](t, data, "code"))
 		s.apply(coordinator.HostReport{Host: s.hosts[rank], Report: &workerpb.Report{Exits: []*workerpb.RankExit{{
@@ -132,6 +139,10 @@ func (s *scenario) createCoordinator(t *testing.T, data *datadriven.TestData) {
 	if kind := getArgument[string](t, data, "cause"); kind != "" {
 		job.Cause = &gangpb.Cause{Kind: gangpb.CauseKind(gangpb.CauseKind_value["CAUSE_KIND_"+strings.ToUpper(kind)])}
 	}
+	if data.HasArg("stall-timeout") {
+		job.Spec.StallTimeout = durationpb.New(time.Duration(getArgument[int](t, data, "stall-timeout")) * time.Second)
+		job.Spec.Programs = []*gangpb.Program{{RankCount: uint32(len(s.hosts))}}
+	}
 	if data.HasArg("signal-limit") {
 		job.Cause.SignalRunTime = durationpb.New(time.Duration(getArgument[int](t, data, "signal-limit")) * time.Second)
 	}
@@ -166,6 +177,9 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 		for host := range s.watched {
 			if !slices.Contains(silent, host) {
 				report := &workerpb.Report{Held: slices.Contains(held, host), MayOverflowStaging: slices.Contains(overflowing, host)}
+				if data.HasArg("waiting") {
+					report.Samples = s.listWaitSamples(host, getArgument[[]string](t, data, "waiting"), getArgument[[]string](t, data, "finished"))
+				}
 				if len(link) > 0 && link[0] == host {
 					report.UnreachableHosts = link[1:]
 				}
@@ -177,6 +191,19 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 		}
 		s.apply(coordinator.Tick{FailureTimeout: time.Duration(getArgument[int](t, data, "timeout")) * time.Second})
 	}
+}
+
+func (s *scenario) listWaitSamples(host string, waiting, finished []string) []*stragglerpb.RankSample {
+	sample := &stragglerpb.RankSample{Rank: uint32(slices.Index(s.hosts, host))}
+	switch {
+	case slices.Contains(waiting, host):
+		sample.WaitState = stragglerpb.WaitState_WAIT_STATE_WAITING
+	case slices.Contains(finished, host):
+		sample.WaitState = stragglerpb.WaitState_WAIT_STATE_FINISHED
+	default:
+		sample.Epoch, sample.CallCount = 1, s.now.UnixMilli()
+	}
+	return []*stragglerpb.RankSample{sample}
 }
 
 func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {

@@ -45,6 +45,7 @@ type Interval struct {
 	IsPaused bool
 	// StallShare is the detector's estimate of the loss to noise. It counts where none can be measured.
 	StallShare float64
+	Wait       Wait
 }
 
 // total is the sum of one activity's intervals in which progress was visible.
@@ -69,6 +70,9 @@ type Ledger struct {
 	totals [activityCount]total
 	// quietRate is the calls a second of the last period that had enough quiet time, or 0.
 	quietRate float64
+	// undecidedSeconds is the time of the latest intervals with MayBeStalled.
+	undecidedSeconds float64
+	slowdowns        slowdownMeter
 
 	ranks []rankState
 	// guestPIDs has the last MPI process of each rank.
@@ -106,6 +110,9 @@ func (l *Ledger) Observe(sample *stragglerpb.RankSample) {
 	rank.sample, rank.mpiShare = sample, computeShare(sample.MpiNanoseconds-previous.MpiNanoseconds)
 	rank.directoryShare = computeShare(sample.DirectoryWaitNanoseconds - previous.DirectoryWaitNanoseconds)
 	callCount := sample.CallCount - previous.CallCount
+	if l.activity == Quiet && l.isProgressVisible {
+		l.slowdowns.observe(time.Duration(elapsed).Seconds(), rank.mpiShare, rank.directoryShare, callCount, sample.StepCount-previous.StepCount)
+	}
 	if callCount <= 0 {
 		rank.callGap += time.Duration(float64(elapsed) * min(1-rank.mpiShare, computeShare(sample.CpuNanoseconds-previous.CpuNanoseconds)))
 		return
@@ -140,11 +147,15 @@ func (l *Ledger) Add(interval Interval) {
 	}
 	l.activity = interval.Activity
 	seconds, sum := interval.Duration.Seconds(), &l.totals[interval.Activity]
+	if interval.Wait == Stalled {
+		l.slowdowns.open = window{}
+	}
 	if interval.IsPaused {
 		sum.seconds += seconds
 		sum.pauseSeconds += seconds
 		return
 	}
+	seconds = l.bookWait(interval.Wait, seconds)
 	l.closed.DirectorySeconds += seconds * l.directoryShare
 	seconds *= 1 - l.directoryShare
 	stallSeconds := seconds * interval.StallShare
@@ -156,6 +167,11 @@ func (l *Ledger) Add(interval Interval) {
 	}
 	sum.seconds += seconds
 	sum.stallSeconds += stallSeconds
+	if interval.Activity == Quiet {
+		lostSeconds := min(l.slowdowns.add(seconds, len(l.ranks)), sum.seconds)
+		sum.seconds -= lostSeconds
+		l.closed.UnexplainedSeconds += lostSeconds
+	}
 	if l.totals[Quiet].seconds >= periodQuietSeconds || l.sumSeconds() >= maxPeriodSeconds {
 		l.closed, l.quietRate, l.totals = l.ComputeAccount(), l.computeQuietRate(), [activityCount]total{}
 	}
@@ -192,6 +208,6 @@ func (l *Ledger) ComputeAccount() *gangpb.TimeAccount {
 	open := &gangpb.TimeAccount{
 		CheckpointSeconds: l.computeLoss(Checkpoint), MigrationSeconds: l.computeLoss(Migration), StragglerSeconds: l.computeLoss(Noise),
 	}
-	open.ProductiveSeconds = max(0, l.sumSeconds()-open.CheckpointSeconds-open.MigrationSeconds-open.StragglerSeconds)
+	open.ProductiveSeconds = l.undecidedSeconds + max(0, l.sumSeconds()-open.CheckpointSeconds-open.MigrationSeconds-open.StragglerSeconds)
 	return l.closed.Add(open)
 }

@@ -34,6 +34,7 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
 	j.retainPreOOMCheckpoint(request.GetCheckpoint())
+	j.retainPreStallCheckpoint(request.GetCheckpoint())
 	j.RetainedCheckpoint = nil
 	if request.GetCheckpoint().IsOutput() {
 		j.RetainedCheckpoint = j.GetCheckpoint()

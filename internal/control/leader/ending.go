@@ -69,6 +69,8 @@ func (c *Core) adviseResumption(j *job, result *gangpb.JobResult) string {
 		return ""
 	case result.GetCause().GetKind() == gangpb.CauseMemoryLimit:
 		return fmt.Sprintf("`gang resume %s --memory-per-rank SIZE` continues it", j.GetId())
+	case result.GetCause().GetKind() == gangpb.CauseStalled && j.explainPreStallRefusal() == "":
+		return fmt.Sprintf("`gang resume %s --before-stall` continues it from checkpoint %d", j.GetId(), j.GetPreStallCheckpoint().GetId())
 	case isLimited && remaining == 0:
 		return fmt.Sprintf("`gang resume %s --time-limit DURATION` continues it", j.GetId())
 	case j.GetRetainedCheckpoint() == nil && len(resumePoint.GetRanks()) > 0:
@@ -179,7 +181,7 @@ func (j *job) getResumePoint() *gangpb.Checkpoint {
 
 // dropResumePoint leaves the job only its output.
 func (j *job) dropResumePoint() {
-	j.RetainedCheckpoint, j.PreOomCheckpoint = nil, nil
+	j.RetainedCheckpoint, j.PreOomCheckpoint, j.PreStallCheckpoint = nil, nil, nil
 	if j.GetCheckpoint() != nil {
 		j.Checkpoint.Ranks, j.Checkpoint.HostFiles = nil, nil
 	}

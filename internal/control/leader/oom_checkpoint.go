@@ -27,5 +27,5 @@ func (j *job) resumesBeforeOOMKill() bool {
 // revertToPreOOMCheckpoint keeps the job's checkpoint ID, as exchangeCheckpoints does.
 func (j *job) revertToPreOOMCheckpoint() {
 	j.PreOomCheckpoint.Id = j.GetCheckpoint().GetId()
-	j.Checkpoint, j.PreOomCheckpoint = j.GetPreOomCheckpoint(), nil
+	j.Checkpoint, j.PreOomCheckpoint, j.PreStallCheckpoint = j.GetPreOomCheckpoint(), nil, nil
 }

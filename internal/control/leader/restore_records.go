@@ -131,6 +131,7 @@ func (c *Core) ReportEndedJob(caller string, ended *gangpb.Job) {
 	if j := c.jobsByID[ended.GetId()]; j != nil {
 		record.Sequence, output.Spec, output.Owner = j.record.GetSequence(), j.GetSpec(), j.GetOwner()
 	}
+	output.PreStallCheckpoint = nil
 	output.RetainedCheckpoint, output.PreOomCheckpoint, output.Checkpoint.Ranks, output.Checkpoint.HostFiles = nil, nil, nil, nil
 	output.Addresses, output.SharedInputs, output.TimeAccount, output.Progress = nil, nil, nil, nil
 	c.ReportRecord(caller, record)

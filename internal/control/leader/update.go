@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 	if err != nil {
 		return err
 	}
-	if err := checkUpdatable(j, request.GetResume()); err != nil {
+	if err := cmp.Or(checkUpdatable(j, request.GetResume()), checkResumptionBeforeStall(j, request)); err != nil {
 		return err
 	}
 	if j.GetAwaitsDependencies() && j.GetState().IsFinal() {
@@ -62,6 +63,9 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 	j.Spec, j.record.HasAdminPriority = spec, hasAdminPriority
 	if isResumed {
 		c.requeueJob(j)
+	}
+	if request.GetIsBeforeStall() && j.GetPreStallCheckpoint() != nil {
+		j.revertToPreStallCheckpoint()
 	}
 	c.saveJob(j)
 	return nil

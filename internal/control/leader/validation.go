@@ -155,6 +155,8 @@ func validateAmounts(spec *gangpb.JobSpec) error {
 		return fmt.Errorf("memory_bytes_per_rank %s is below the minimum of %s", humanize.IBytes(memoryBytes), humanize.IBytes(MinMemoryBytesPerRank))
 	case interval < MinCheckpointInterval || interval > MaxDuration:
 		return fmt.Errorf("checkpoint_interval is %v, expected %v to %v", interval, MinCheckpointInterval, MaxDuration)
+	case spec.GetStallTimeout().AsDuration() != 0 && (spec.GetStallTimeout().AsDuration() < MinStallTimeout || spec.GetStallTimeout().AsDuration() > MaxDuration):
+		return fmt.Errorf("stall_timeout is %v, expected %v to %v", spec.GetStallTimeout().AsDuration(), MinStallTimeout, MaxDuration)
 	case timeLimit < 0 || timeLimit > MaxDuration:
 		return fmt.Errorf("time_limit is %v, expected 0s to %v", timeLimit, MaxDuration)
 	}

@@ -32,7 +32,7 @@ func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
 		view := c.buildBaseView(j)
 		hideSecrets(view)
 		hideSharedInputs(view)
-		view.RetainedCheckpoint, view.PreOomCheckpoint = nil, nil
+		view.RetainedCheckpoint, view.PreOomCheckpoint, view.PreStallCheckpoint = nil, nil, nil
 		if view.GetCheckpoint() != nil {
 			view.Checkpoint = copyShallow(view.GetCheckpoint())
 			view.Checkpoint.Ranks, view.Checkpoint.Directory, view.Checkpoint.Logs, view.Checkpoint.HostFiles = nil, nil, nil, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/gang-cluster/gang/guest"
@@ -25,6 +26,9 @@ type member struct {
 	timing           *guest.TimingPage
 	stopObserving    func()
 	channels         *channels
+	waits            waitTracker
+	// memoryBytes is the anonymous memory of the rank's processes.
+	memoryBytes atomic.Uint64
 
 	// exited is closed when status is set, and aborted when abortCode is.
 	exited, aborted chan struct{}
@@ -183,5 +187,6 @@ func (r *Rank) sampleMember(m *member) *stragglerpb.RankSample {
 	sample := m.timing.Sample(pid)
 	sample.Rank, sample.CoreNoise = uint32(m.rank), float32(m.slot.GetCoreNoise())
 	sample.DirectoryWaitNanoseconds = r.mount.GetWaitTime().Nanoseconds()
+	r.addWaitState(m, pid, sample)
 	return sample
 }

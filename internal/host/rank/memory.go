@@ -30,6 +30,7 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 		if m.localIndex == 0 {
 			usedBytes += r.getMachine().CountTemporaryBytes()
 		}
+		m.memoryBytes.Store(usedBytes)
 		isGrowing := usedBytes >= peakBytes+minGrowthBytes
 		if usedBytes > peakBytes {
 			host.Staging.Populate(r.ctx, host.stagingDemand.Add(usedBytes-peakBytes))

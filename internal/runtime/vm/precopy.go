@@ -183,6 +183,10 @@ func (vm *VM) runWhileFrozen(ctx context.Context, function func() error) error {
 	if vm.isFrozen.Load() {
 		return function()
 	}
+	return vm.freezeBrieflyLocked(ctx, func(*Frozen) error { return function() })
+}
+
+func (vm *VM) freezeBrieflyLocked(ctx context.Context, function func(*Frozen) error) error {
 	if vm.config.BeginFreeze != nil {
 		vm.config.BeginFreeze()
 		defer vm.config.EndFreeze()
@@ -191,5 +195,5 @@ func (vm *VM) runWhileFrozen(ctx context.Context, function func() error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(function(), frozen.resumeLocked())
+	return errors.Join(function(frozen), frozen.resumeLocked())
 }

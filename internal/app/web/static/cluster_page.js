@@ -11,7 +11,7 @@ import {
 
 const maxJobRowCount = 200;
 const dayMilliseconds = 86400e3;
-const causes = ["productive", "checkpoint", "migration", "straggler", "directory", "hold", "rollback", "recovery"];
+const causes = ["productive", "checkpoint", "migration", "straggler", "directory", "hold", "stall", "unexplained", "rollback", "recovery"];
 
 const isQueued = (job) => job.state === "queued" || job.state === "uploading";
 const isActive = (job) => !job.end_milliseconds && !isQueued(job) && job.state !== "suspended";

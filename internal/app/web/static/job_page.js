@@ -3,7 +3,7 @@ import { HeatMap, markerNames, rampGradient, StepChart } from "./charts.js";
 import {
   createBar, createCard, createChoice, createElement, createLegendEntry, createSearchBox, createTable, createTile, updateChildren,
 } from "./elements.js";
-import { formatCount, formatDateTime, formatDuration, formatPercent, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatDateTime, formatDuration, formatPercent, formatTime } from "./format.js";
 import {
   createEventTable, createJobLink, describeIncidents, describeJob, eventColors, formatElapsed, formatGoodput, getDisplayedState, getGoodput, getTotalSeconds,
   listRiskSegments, listTimeShares,
@@ -20,6 +20,7 @@ const eventSelections = [{ label: "Incidents", matches: (event) => event.type !=
 const causeDescriptions = {
   productive: "Running, and not rolled back", checkpoint: "Paused or slowed by checkpoints", migration: "Paused or slowed by moves",
   straggler: "Slowed by noise", directory: "Waiting for the job directory", hold: "Held for an overdue checkpoint",
+  stall: "All ranks waited in MPI calls", unexplained: "Longer waits in MPI, for no known cause",
   rollback: "From the last checkpoint until a failure was noticed", recovery: "From then until the ranks ran again",
 };
 
@@ -64,6 +65,7 @@ function createDetails({ job, commands, rank_hosts: rankHosts, output_directory:
     ["Mitigation", job.is_mitigation_off ? "off: stragglers are reported, but nothing is done about them" : ""],
     ["Output", [outputDirectory, job.output].filter(Boolean).join(": ")],
     ["Ranks", describePlacement(rankHosts)],
+    ["Memory", job.max_rank_memory_bytes && `${formatBytes(job.max_rank_memory_bytes)} in the largest rank`],
   ].filter(([, value]) => value));
 }
 

@@ -5,16 +5,16 @@ import { countNoun, formatDuration, formatPercent, formatTime, sumBy } from "./f
 const maxEventRowCount = 1000;
 
 const stateColors = {
-  running: "productive", succeeded: "productive", starting: "checkpoint", recovering: "straggler", held: "straggler", failed: "rollback",
+  running: "productive", succeeded: "productive", starting: "checkpoint", recovering: "straggler", held: "straggler", stalled: "stall", failed: "rollback",
 };
 
 export const eventColors = {
   checkpoint_committed: "checkpoint", migration_completed: "migration", straggler_detected: "straggler", zone_throttled: "productive",
-  job_restarted: "rollback", host_failed: "rollback", rank_repinned: "productive",
+  job_restarted: "rollback", job_stalled: "stall", host_failed: "rollback", rank_repinned: "productive",
   job_preempted: "directory", output_not_written: "rollback", checkpoint_aborted: "recovery", migration_aborted: "recovery",
 };
 
-export const getDisplayedState = (job) => (job.is_held ? "held" : job.state);
+export const getDisplayedState = (job) => (job.is_held ? "held" : job.stall_seconds ? "stalled" : job.state);
 
 export const createStateBadge = (job) => createBadge(getDisplayedState(job), stateColors[getDisplayedState(job)] ?? "hold");
 
@@ -44,11 +44,12 @@ export function formatElapsed(job, nowMilliseconds) {
 // describeJob returns why the job waits, is held or has failed, or else the latest remedy.
 export function describeJob(job) {
   if (job.is_held) return "held until a checkpoint is saved";
+  if (job.stall_seconds) return `all ranks have waited in MPI calls for ${formatDuration(job.stall_seconds)}; see gang stack`;
   return job.reason || job.mitigation || (job.is_mitigation_off && !job.end_milliseconds ? "mitigation is off" : "");
 }
 
 const incidentNames = {
-  job_restarted: "restart", job_preempted: "preemption", job_held: "hold", migration_completed: "move", rank_repinned: "re-pin",
+  job_restarted: "restart", job_preempted: "preemption", job_held: "hold", job_stalled: "stall", migration_completed: "move", rank_repinned: "re-pin",
   zone_throttled: "throttle", straggler_detected: "straggler",
 };
 

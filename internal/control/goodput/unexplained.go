@@ -1,0 +1,77 @@
+package goodput
+
+import (
+	"math"
+	"slices"
+)
+
+// A loss without a known cause, such as a lossy link, leaves the computation between two MPI calls as it is and lengthens
+// the waits. A new phase of the program changes that computation. See journal/stalled-jobs.md.
+const (
+	// A window of quiet time ends once it has minWindowSeconds and minWindowStepCount steps, or maxWindowSeconds.
+	minWindowSeconds, maxWindowSeconds = 2, 60
+	minWindowStepCount                 = 10
+	// Windows whose computation for each call differs by less than phaseTolerance are of one phase.
+	phaseTolerance = 0.2
+	// A window whose computing share is within shareTolerance of its phase's is normal.
+	shareTolerance = 0.1
+	maxPhaseCount  = 16
+)
+
+// window is a span of quiet time. All fields but seconds are sums over the ranks' samples.
+type window struct {
+	seconds                                              float64
+	sampledSeconds, computeSeconds, callCount, stepCount float64
+}
+
+// phase is a part of the program with the same computation for each call.
+type phase struct {
+	computeSecondsPerCall float64
+	// computeShare is the mean share of time outside MPI in the phase's normal windows, which have seconds.
+	computeShare, seconds float64
+}
+
+// slowdownMeter finds the part of the quiet time that was lost.
+type slowdownMeter struct {
+	open window
+	// phases has the one that was seen last at its end.
+	phases []phase
+}
+
+// observe takes the difference between two samples of one rank. Its waits for the job directory have their own account.
+func (m *slowdownMeter) observe(seconds, mpiShare, directoryShare float64, callCount, stepCount int64) {
+	m.open.sampledSeconds += seconds * (1 - directoryShare)
+	m.open.computeSeconds += seconds * max(1-mpiShare-directoryShare, 0)
+	m.open.callCount += float64(max(callCount, 0))
+	m.open.stepCount += float64(max(stepCount, 0))
+}
+
+// add takes quiet time. When a window ends, it returns that window's loss.
+func (m *slowdownMeter) add(seconds float64, rankCount int) (lostSeconds float64) {
+	m.open.seconds += seconds
+	w := m.open
+	if w.seconds < minWindowSeconds || w.stepCount < minWindowStepCount*float64(rankCount) && w.seconds < maxWindowSeconds {
+		return 0
+	}
+	if m.open = (window{}); w.callCount == 0 || w.computeSeconds <= 0 || w.stepCount < 2*float64(rankCount) {
+		return 0
+	}
+	current := phase{w.computeSeconds / w.callCount, w.computeSeconds / w.sampledSeconds, w.seconds}
+	index := slices.IndexFunc(m.phases, func(known phase) bool {
+		return math.Abs(math.Log(current.computeSecondsPerCall/known.computeSecondsPerCall)) < phaseTolerance
+	})
+	if index >= 0 {
+		known := m.phases[index]
+		switch ratio := current.computeShare / known.computeShare; {
+		case ratio < 1-shareTolerance:
+			current, lostSeconds = known, w.seconds*(1-ratio)
+		default:
+			known.seconds += w.seconds
+			known.computeShare += (current.computeShare - known.computeShare) * w.seconds / min(known.seconds, maxPeriodSeconds)
+			current = known
+		}
+		m.phases = slices.Delete(m.phases, index, index+1)
+	}
+	m.phases = append(m.phases[max(len(m.phases)+1-maxPhaseCount, 0):], current)
+	return lostSeconds
+}
