@@ -123,8 +123,10 @@ func (a *Agent) applyDefaults() (err error) {
 		return err
 	}
 	a.ReservedMemory = cmp.Or(a.ReservedMemory, config.Size(machine.GetDefaultReservedMemory(memoryBytes)))
-	if uint64(a.ReservedMemory) > memoryBytes {
-		a.Logger.Warn("the reserved zone exceeds the machine's memory, so admitted ranks can run out of it", "reserved_memory", a.ReservedMemory, "memory", config.Size(memoryBytes))
+	a.StagingMemory = cmp.Or(a.StagingMemory, config.Size(machine.GetDefaultStagingMemory(memoryBytes, uint64(a.ReservedMemory))))
+	if uint64(a.ReservedMemory+a.StagingMemory) > memoryBytes {
+		a.Logger.Warn("the reserved zone and its staging memory exceed the machine's memory, so admitted ranks can run out of it",
+			"reserved_memory", a.ReservedMemory, "staging_memory", a.StagingMemory, "memory", config.Size(memoryBytes))
 	}
 	if a.AdvertiseHost == "" {
 		a.AdvertiseHost, err = findAdvertiseHost(a.ListenAddress, a.Managers)

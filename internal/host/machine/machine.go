@@ -43,6 +43,16 @@ func GetDefaultReservedMemory(memoryBytes uint64) uint64 {
 	return (memoryBytes / 2) &^ (1<<20 - 1)
 }
 
+// GetDefaultStagingMemory returns half of reservedBytes, or less if the system would keep under an eighth of
+// memoryBytes. A smaller pool only lengthens pauses, while a host without memory loses its ranks.
+func GetDefaultStagingMemory(memoryBytes, reservedBytes uint64) uint64 {
+	usableBytes := memoryBytes - memoryBytes/8
+	if reservedBytes > memoryBytes {
+		return reservedBytes / 2 // The reservation is not a bound, as on a local cluster.
+	}
+	return min(reservedBytes/2, max(usableBytes-min(reservedBytes, usableBytes), reservedBytes/16)) &^ (1<<20 - 1)
+}
+
 // IsPrivileged reports whether this process has the capabilities that an agent needs.
 func IsPrivileged() bool {
 	var data [2]unix.CapUserData

@@ -1,6 +1,7 @@
 package rank
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func (r *Rank) countUnsupportedState(err error, maxCount int) error {
 }
 
 func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer sparse.Writer) error {
-	if err := r.checkMembers(); err != nil {
+	if err := cmp.Or(r.checkHostKills(), r.checkMembers()); err != nil {
 		return err
 	}
 	files, err := r.frozen.ListExternalFiles()

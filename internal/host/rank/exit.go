@@ -86,6 +86,10 @@ func (r *Rank) describeMemberExitLocked(m *member, status sandbox.ExitStatus, le
 	}
 	exit.Code, exit.Description = guestenv.DescribeExit(status)
 	switch {
+	case m.slot.WasKilledBelowLimit():
+		// The victim may be a child whose status the main process ignores.
+		exit.Code, _ = guestenv.DescribeExit(sandbox.ExitStatus{Signal: syscall.SIGKILL})
+		exit.Description, exit.UnexplainedKill = "got SIGKILL from a host that ran out of memory", true
 	case leftovers.Failure != "":
 		exit.Code, exit.Description = 1, leftovers.Failure
 	case m.abortCode != nil:

@@ -21,6 +21,17 @@ func (r *Rank) checkWrappedPrograms() error {
 	return nil
 }
 
+// checkHostKills keeps a frozen VM that has lost a process to its host's lack of memory from being saved or moved.
+func (r *Rank) checkHostKills() error {
+	for _, m := range r.members {
+		if m.slot.WasKilledBelowLimit() {
+			r.reportWrappedExit(m)
+			return fmt.Errorf("the host ran out of memory, and killed a process of rank %d", m.rank)
+		}
+	}
+	return nil
+}
+
 // reportWrappedExit fails the rank as the exit of its wrapper would.
 func (r *Rank) reportWrappedExit(m *member) {
 	status := sandbox.ExitStatus{Code: 1}

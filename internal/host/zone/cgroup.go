@@ -285,6 +285,12 @@ func (g cgroup) countOOMKills() int64 {
 	return findNumber(contents, "oom_kill")
 }
 
+// hasReachedMemoryLimit reports whether an allocation has met the limit of g itself.
+func (g cgroup) hasReachedMemoryLimit() bool {
+	contents, _ := g.read(controllerMemory, "memory.failcnt", "memory.events")
+	return parseNumber(contents) > 0 || findNumber(contents, "oom") > 0
+}
+
 // listProcesses returns the members of g and of its descendants.
 func (g cgroup) listProcesses() []int {
 	var pids []int

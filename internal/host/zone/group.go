@@ -26,6 +26,8 @@ type processGroup struct {
 	roots    []rootProcess
 	cpuTime  time.Duration // the largest value seen, which outlasts the processes and the cgroup
 	oomKills int64         // likewise
+	// hasReachedLimit is set if the kills may be due to the group's own memory limit.
+	hasReachedLimit bool
 }
 
 // rootProcess includes the start time, because a PID can be reused.
@@ -96,17 +98,25 @@ func (g *processGroup) getCPUTime() time.Duration {
 
 func (g *processGroup) countOOMKills() int64 {
 	count := g.cgroup.countOOMKills()
+	hasReachedLimit := count > 0 && g.cgroup.hasReachedMemoryLimit()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.oomKills = max(g.oomKills, count)
+	g.oomKills, g.hasReachedLimit = max(g.oomKills, count), g.hasReachedLimit || hasReachedLimit
 	return g.oomKills
+}
+
+func (g *processGroup) wasKilledBelowLimit() bool {
+	count := g.countOOMKills()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return count > 0 && !g.hasReachedLimit
 }
 
 // recordOOMKill counts a kill by the agent.
 func (g *processGroup) recordOOMKill() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.oomKills++
+	g.oomKills, g.hasReachedLimit = g.oomKills+1, true
 }
 
 // remove keeps the final counters, kills the processes that remain in the cgroup and removes it.

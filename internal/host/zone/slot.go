@@ -158,6 +158,9 @@ func (s *Slot) IsDedicated() bool { return s.zones.home.isDedicated }
 // WasOOMKilled reports whether the kernel has killed a process of the slot for lack of memory.
 func (s *Slot) WasOOMKilled() bool { return s.group.countOOMKills() > 0 }
 
+// WasKilledBelowLimit reports whether the memory that was lacking was the host's, and not the slot's.
+func (s *Slot) WasKilledBelowLimit() bool { return s.group.wasKilledBelowLimit() }
+
 // Release frees the slot. The caller has reaped its VM. Further calls do nothing.
 func (s *Slot) Release() {
 	s.releaseOnce.Do(func() {

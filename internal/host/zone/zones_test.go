@@ -253,6 +253,9 @@ func TestMemoryLimitKillsTheRank(t *testing.T) {
 	if err == nil || !slot.WasOOMKilled() {
 		t.Errorf("exit error is %v and WasOOMKilled is %t, expected an OOM kill", err, slot.WasOOMKilled())
 	}
+	if slot.WasKilledBelowLimit() {
+		t.Error("WasKilledBelowLimit is true, expected false for a kill at the slot's limit")
+	}
 }
 
 func TestOpenRemovesLeftoversAndSparesOtherSchedulers(t *testing.T) {
