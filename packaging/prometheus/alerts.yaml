@@ -17,6 +17,15 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Hosts down: {{ $value }}. See gang hosts."}
+      - alert: GangHostsSuspected
+        expr: max(gang_hosts{state="suspected"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Hosts that the leader does not hear, and that jobs still use: {{ $value }}. See gang hosts."}
+      - alert: GangJobWaitsForHost
+        expr: max by (job_id, job_name) (gang_job_outage_seconds) > 90
+        labels: {severity: critical}
+        annotations: {summary: "Job {{ $labels.job_name }} waits for a silent host or link, and has not restarted. gang jobs gives the reason."}
       - alert: GangJobHeld
         expr: max by (job_id, job_name) (gang_job_held) == 1
         for: 2m

@@ -37,3 +37,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job_id: j1, job_name: atlantic}
             exp_annotations: {summary: "Job atlantic cannot save a checkpoint, and stands still."}
+  - name: only an outage that outlasts the eviction timeout alerts
+    interval: 1m
+    input_series:
+      - {series: 'gang_job_outage_seconds{instance="a", job_id="j1", job_name="atlantic"}', values: "0 60 0 60 120"}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: GangJobWaitsForHost}
+      - eval_time: 4m
+        alertname: GangJobWaitsForHost
+        exp_alerts:
+          - exp_labels: {severity: critical, job_id: j1, job_name: atlantic}
+            exp_annotations: {summary: "Job atlantic waits for a silent host or link, and has not restarted. gang jobs gives the reason."}

@@ -155,7 +155,7 @@ func checkUniformity(check string, hosts hostListView, getProperty func(hostView
 func checkHosts(hosts hostListView) finding {
 	var down []string
 	for _, host := range hosts {
-		if host.State == hostStateDown {
+		if host.isUnheard() {
 			down = append(down, host.Name)
 		}
 	}

@@ -17,7 +17,13 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-const hostStateDown = "down"
+const (
+	hostStateDown      = "down"
+	hostStateSuspected = "suspected"
+)
+
+// isUnheard reports whether the host is down or suspected.
+func (v hostView) isUnheard() bool { return v.State == hostStateDown || v.State == hostStateSuspected }
 
 func (a *application) newHostsCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -116,6 +116,7 @@ type progressView struct {
 	QuietStepSeconds  float64 `json:"quiet_step_seconds"`
 	WorkAtRiskSeconds float64 `json:"work_at_risk_seconds"`
 	Held              bool    `json:"held"`
+	OutageSeconds     float64 `json:"outage_seconds"`
 	Mitigation        string  `json:"mitigation"`
 	StallSeconds      float64 `json:"stall_seconds,omitempty"`
 }
@@ -174,6 +175,7 @@ func newJobView(job *gangpb.Job) jobView {
 			QuietStepSeconds:  progress.GetQuietStepTime().AsDuration().Seconds(),
 			WorkAtRiskSeconds: progress.GetWorkAtRisk().AsDuration().Seconds(),
 			StallSeconds:      progress.GetStallDuration().AsDuration().Seconds(),
+			OutageSeconds:     progress.GetOutage().GetDuration().AsDuration().Seconds(),
 			Held:              progress.GetHeld(),
 			Mitigation:        progress.GetMitigation(),
 		}
@@ -271,6 +273,9 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 }
 
 func (v jobView) formatReason() string {
+	if outage := v.job.GetProgress().GetOutage(); outage != nil {
+		return fmt.Sprintf("paused for %s: %s", formatDuration(outage.GetDuration().AsDuration()), cmp.Or(v.Reason, outage.FormatCause()))
+	}
 	if v.job.GetProgress().GetHeld() {
 		return "held until a checkpoint is saved"
 	}

@@ -52,7 +52,7 @@ func (v topView) writeText(output io.Writer, hasHeader bool) error {
 	var total reservedView
 	var up, down hostListView
 	for _, host := range v.Hosts {
-		if host.State == hostStateDown {
+		if host.isUnheard() {
 			down = append(down, host)
 			continue
 		}

@@ -107,7 +107,7 @@ func (l *eventLog) summarizeJob(jobID string) (eventCounts map[string]int, reque
 
 // clusterIncidentTypes leaves out what each job has many of, and the steps of its ordinary life.
 var clusterIncidentTypes = []string{
-	gangpb.EventJobRestarted, gangpb.EventJobHeld, gangpb.EventJobStalled, gangpb.EventJobPreempted, gangpb.EventJobSuspended, gangpb.EventJobResumed,
+	gangpb.EventJobRestarted, gangpb.EventJobHeld, gangpb.EventOutageStarted, gangpb.EventJobStalled, gangpb.EventJobPreempted, gangpb.EventJobSuspended, gangpb.EventJobResumed,
 	gangpb.EventJobExpired, gangpb.EventOutputNotWritten, gangpb.EventSignalMissed, gangpb.EventCheckpointAborted,
 }
 

@@ -73,6 +73,8 @@ func newManager(factory promauto.Factory) *Manager {
 			gangpb.EventJobRestarted:      newCounter("gang_job_restarts_total", "Restarts of jobs from a checkpoint."),
 			gangpb.EventJobHeld:           newCounter("gang_job_holds_total", "Holds of jobs for an overdue checkpoint."),
 			gangpb.EventHostFailed:        newCounter("gang_host_failures_total", "Hosts declared down."),
+			gangpb.EventHostSuspected:     newCounter("gang_host_suspicions_total", "Silent hosts for which jobs began to wait."),
+			gangpb.EventOutageStarted:     newCounter("gang_job_outages_total", "Pauses of jobs for a silent host or link."),
 			gangpb.EventStragglerDetected: newCounter("gang_stragglers_total", "Stragglers named."),
 			gangpb.EventZoneThrottled:     newCounter("gang_zone_throttles_total", "Throttles of a commodity zone."),
 			gangpb.EventReplicaRepaired:   newCounter("gang_replica_repairs_total", "Repairs of lost copies."),
@@ -152,6 +154,7 @@ func emitActiveJob(emit emitter, job *gangpb.Job, goodput float64) {
 	if sizes := progress.GetRankMemoryMebibytes(); len(sizes) > 0 {
 		emit.setGauge("gang_job_max_rank_memory_bytes", "Anonymous memory of the job's largest rank.", float64(slices.Max(sizes))*(1<<20), labels...)
 	}
+	emit.setGauge("gang_job_outage_seconds", "Duration of the job's wait for a silent host or link, or 0.", progress.GetOutage().GetDuration().AsDuration().Seconds(), labels...)
 	for _, loss := range job.GetTimeAccount().ListLosses() {
 		// A rollback absorbs the other losses since the cut, so this is not a counter.
 		emit.setGauge("gang_job_lost_seconds", "Time that the job has lost, by cause.", loss.Seconds, slices.Concat(labels, []string{"cause", loss.Cause})...)

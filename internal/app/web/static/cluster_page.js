@@ -3,7 +3,7 @@ import {
   createCard, createChoice, createElement, createLegendEntry, createLimitedTable, createMeter, createSearchBox, createTile, updateChildren,
 } from "./elements.js";
 import { countNoun, formatBytes, formatCount, formatDuration, formatPercent, formatTime, sumBy } from "./format.js";
-import { HostMap } from "./hosts.js";
+import { HostMap, isUnheard } from "./hosts.js";
 import {
   createEventTable, createJobLink, createStateBadge, describeIncidents, describeJob, formatElapsed, formatGoodput, getGoodput, getTotalSeconds,
   listRiskSegments, listTimeShares,
@@ -11,7 +11,7 @@ import {
 
 const maxJobRowCount = 200;
 const dayMilliseconds = 86400e3;
-const causes = ["productive", "checkpoint", "migration", "straggler", "directory", "hold", "stall", "unexplained", "rollback", "recovery"];
+const causes = ["productive", "checkpoint", "migration", "straggler", "directory", "hold", "outage", "stall", "unexplained", "rollback", "recovery"];
 
 const isQueued = (job) => job.state === "queued" || job.state === "uploading";
 const isActive = (job) => !job.end_milliseconds && !isQueued(job) && job.state !== "suspended";
@@ -52,7 +52,7 @@ function createNightTiles(jobs, now) {
 }
 
 function createTiles({ hosts, jobs, time_milliseconds: now }) {
-  const up = hosts.filter((host) => host.state !== "down");
+  const up = hosts.filter((host) => !isUnheard(host));
   const sumHosts = (field) => sumBy(up, (host) => host[field]);
   // A host that is not ready offers no further CPU.
   const freeCPUCount = sumBy(up, (host) => (host.state === "ready" ? host.cpus_total - host.cpus_used : 0));
@@ -63,7 +63,7 @@ function createTiles({ hosts, jobs, time_milliseconds: now }) {
     ...createNightTiles(jobs, now),
     createTile("Active jobs", formatCount(active.length), `${countNoun(sumBy(active, (job) => job.rank_count), "rank")}, ` +
       `${jobs.filter(isQueued).length} queued, ${jobs.filter((job) => job.state === "suspended").length} suspended`),
-    createTile("Hosts up", formatCount(up.length), `${hosts.length - up.length} down, ${up.filter((host) => host.state !== "ready").length} draining or drained`,
+    createTile("Hosts up", formatCount(up.length), `${hosts.length - up.length} down or suspected, ${up.filter((host) => host.state !== "ready").length} draining or drained`,
       [{ share: up.length / hosts.length, color: "productive" }, { share: 1 - up.length / hosts.length, color: "rollback" }]),
     createTile("Reserved CPUs in use", formatPercent(cpuShare),
       `${countNoun(sumHosts("cpus_used"), "CPU")} with ${formatBytes(sumHosts("memory_bytes_used"))}, ${formatCount(freeCPUCount)} free`,

@@ -6,9 +6,11 @@ import { formatBytes, formatCount, formatPercent } from "./format.js";
 
 const minRowCount = 8;
 const nameOrder = new Intl.Collator("en", { numeric: true });
-const stateColors = { ready: "productive", down: "rollback", draining: "migration", drained: "migration" };
+const stateColors = { ready: "productive", down: "rollback", suspected: "outage", draining: "migration", drained: "migration" };
 
-const getUrgency = (host) => (host.state === "down") + (host.state !== "ready");
+export const isUnheard = (host) => host.state === "down" || host.state === "suspected";
+
+const getUrgency = (host) => isUnheard(host) + (host.state !== "ready");
 
 const getStoreShare = (host) => host.store_used_bytes / (host.store_used_bytes + host.store_free_bytes) || 0;
 
@@ -21,7 +23,7 @@ const measures = [
 
 function describeHost(host) {
   const summary = `${host.name}: ${host.state}${host.rack && `, rack ${host.rack}`}`;
-  if (host.state === "down") return summary;
+  if (isUnheard(host)) return summary;
   return [
     summary,
     `Reserved: ${host.cpus_used} of ${host.cpus_total} CPUs, ${formatBytes(host.memory_bytes_used)} of ${formatBytes(host.memory_bytes_total)}`,
@@ -32,7 +34,7 @@ function describeHost(host) {
 
 function createRow(host) {
   const state = createBadge(host.state, stateColors[host.state]);
-  if (host.state === "down") return [host.name, state, host.rack || "–", "–", "–", "–", "–", "–", host.version];
+  if (isUnheard(host)) return [host.name, state, host.rack || "–", "–", "–", "–", "–", "–", host.version];
   const createShareMeter = (share, color) => createMeter(formatPercent(share), [{ share, color }]);
   return [
     host.name, state, host.rack || "–",
@@ -71,11 +73,12 @@ export class HostMap {
       `div.host.${host.state}${matches(host) ? "" : ".excluded"}`, { "data-index": index, "--level": formatPercent(getShare(host)) })));
 
     const selected = this.#hosts.filter(matches).sort((a, b) => getUrgency(b) - getUrgency(a) || getShare(b) - getShare(a));
-    const rowCount = Math.max(minRowCount, selected.filter((host) => host.state === "down").length);
+    const rowCount = Math.max(minRowCount, selected.filter(isUnheard).length);
     const headers = ["Host", "State", "Rack", "Reserved CPUs", "Reserved memory", "Noise", "Commodity zone", "Storage", "Version"];
     updateChildren(this.#details, [
-      createElement("div.legend", {}, createLegendEntry(legend, color), createLegendEntry("down", "rollback"), createLegendEntry("draining or drained", "migration"),
-        selected.length > rowCount ? `The table has ${rowCount} of ${formatCount(selected.length)} hosts: all that are down, then the drained and the highest.` : ""),
+      createElement("div.legend", {}, createLegendEntry(legend, color), createLegendEntry("down", "rollback"), createLegendEntry("suspected", "outage"),
+        createLegendEntry("draining or drained", "migration"),
+        selected.length > rowCount ? `The table has ${rowCount} of ${formatCount(selected.length)} hosts: all that are down or suspected, then the drained and the highest.` : ""),
       createTable(headers, selected.slice(0, rowCount).map(createRow), "No hosts."),
     ]);
   }

@@ -21,6 +21,7 @@ const causeDescriptions = {
   productive: "Running, and not rolled back", checkpoint: "Paused or slowed by checkpoints", migration: "Paused or slowed by moves",
   straggler: "Slowed by noise", directory: "Waiting for the job directory", hold: "Held for an overdue checkpoint",
   stall: "All ranks waited in MPI calls", unexplained: "Longer waits in MPI, for no known cause",
+  outage: "Waiting for a silent host or link that returned",
   rollback: "From the last checkpoint until a failure was noticed", recovery: "From then until the ranks ran again",
 };
 

@@ -10,7 +10,7 @@ const stateColors = {
 
 export const eventColors = {
   checkpoint_committed: "checkpoint", migration_completed: "migration", straggler_detected: "straggler", zone_throttled: "productive",
-  job_restarted: "rollback", job_stalled: "stall", host_failed: "rollback", rank_repinned: "productive",
+  job_restarted: "rollback", job_stalled: "stall", host_failed: "rollback", host_suspected: "outage", outage_started: "outage", rank_repinned: "productive",
   job_preempted: "directory", output_not_written: "rollback", checkpoint_aborted: "recovery", migration_aborted: "recovery",
 };
 
@@ -49,7 +49,7 @@ export function describeJob(job) {
 }
 
 const incidentNames = {
-  job_restarted: "restart", job_preempted: "preemption", job_held: "hold", job_stalled: "stall", migration_completed: "move", rank_repinned: "re-pin",
+  job_restarted: "restart", job_preempted: "preemption", job_held: "hold", outage_started: "outage", job_stalled: "stall", migration_completed: "move", rank_repinned: "re-pin",
   zone_throttled: "throttle", straggler_detected: "straggler",
 };
 
