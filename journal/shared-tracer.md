@@ -78,3 +78,5 @@ After a restore the loader's `fstat` is notified, so a handler for `SIGCHLD` or 
 | **Request supervision in `dlopen`, and jump to glibc's** | Chosen. It costs 13 calls of `sigaction` in a restored VM. Modules that glibc loads by itself bypass it |
 
 A batch job has no guest library, and its `rename` is notified if two roots share a file system. Preloading a library would miss static programs, so such a job gets the tracer without the rest of a VM.
+Starting `/bin/true` 1,000 times in such a job took 1,637, 1,360 and 1,283 ms, against 709, 782 and 681 ms before, alternately on four CPUs of a busy machine. In a moved rank it
+took 2,110-2,262 ms, against 2,067-2,356 ms. The reproducer's timer of 100 µs starved the traced process when the whole cluster shared one CPU, so it now arms the timer once for each call.
