@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
 )
 
 const defaultRoundFaultCount = 18
@@ -28,6 +29,7 @@ var (
 	reportFlag            = flag.String("report", "", "`file` that receives the campaign's report as JSON")
 	lightFlag             = flag.Bool("light", false, "run two jobs and no random operations, so that recovery times include nothing else; -kind defaults to the faults of one host or link")
 	keepFlag              = flag.Bool("keep", false, "keep the history and logs of a test that passes")
+	evictionTimeoutFlag   = flag.Duration("eviction-timeout", liveness.DefaultTimeout, "the managers' setting in the tests that set none; the default turns the wait off, and a released executable needs 1m")
 	kindFlag              = flag.String("kind", "", "inject only the kinds of faults that match this `regexp`")
 )
 
@@ -114,31 +116,44 @@ func runRound(t *testing.T, gangPath string, seed uint64, shapes []Shape, hasLim
 	if hasLimitedLinks {
 		c.limitLinks()
 	}
-	stop, loadResult := make(chan struct{}), make(chan error, 1)
-	shapes, operations := c.shapes, rand.New(rand.NewPCG(seed, 1))
+	shapes, random := c.shapes, rand.New(rand.NewPCG(seed, 1))
 	if *lightFlag {
-		shapes, operations = shapes[:2], nil
+		shapes, random = shapes[:2], nil
 	}
-	c.tasks.Go(func() { loadResult <- c.workload.RunLoad(c.ctx, shapes, operations, stop) })
-	c.waitForStep(1, 1)
+	stop := c.startLoad(shapes, random)
 
 	// Rounds with consecutive seeds continue one sequence of faults.
+	var kinds, operations []string
 	for index := range *roundFaultsFlag {
-		c.injectPlannedFault(int(seed-1)**roundFaultsFlag + index)
+		position := int(seed-1)**roundFaultsFlag + index
+		kinds = append(kinds, getFaultKind(getKindPattern(), position).name)
+		c.injectPlannedFault(position)
 		if !*lightFlag {
-			c.requireOperation(roundOperations[index%len(roundOperations)])
+			operations = append(operations, roundOperations[index%len(roundOperations)])
+			c.requireOperation(operations[index])
 		}
 	}
+	report := stop()
+	report.RequireCounts(kinds, operations)
+	return report
+}
 
-	close(stop)
-	select {
-	case err := <-loadResult:
-		requireSuccess(t, err)
-		c.waitForEmptyStores()
-	case <-time.After(2 * waitTimeout):
-		c.dumpState()
+// startLoad is Workload.RunLoad in the background. stop waits for the last jobs, and judges the history.
+func (c *cluster) startLoad(shapes []Shape, random *rand.Rand) (stop func() *Report) {
+	stopped, loadResult := make(chan struct{}), make(chan error, 1)
+	c.tasks.Go(func() { loadResult <- c.workload.RunLoad(c.ctx, shapes, random, stopped) })
+	c.waitForStep(1, 1)
+	return func() *Report {
+		close(stopped)
+		select {
+		case err := <-loadResult:
+			requireSuccess(c.t, err)
+			c.waitForEmptyStores()
+		case <-time.After(max(2*waitTimeout, 10*time.Duration(shapes[0].StepCount)*shapes[0].StepDuration)):
+			c.dumpState()
+		}
+		return c.checkHistory()
 	}
-	return c.checkHistory()
 }
 
 // injectPlannedFault repeats a fault of the sequence until it has taken place. Its random parameters depend only

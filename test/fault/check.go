@@ -22,7 +22,9 @@ const (
 	PromiseOutput    Promise = "output"
 	PromiseIsolation Promise = "isolation"
 	PromiseRecovery  Promise = "recovery"
-	PromiseDiskUse   Promise = "disk use"
+	// PromiseCoverage is the test's own: a history that lacks a planned fault or operation shows nothing about it.
+	PromiseCoverage Promise = "coverage"
+	PromiseDiskUse  Promise = "disk use"
 )
 
 // maxStoreBytes is what one host needs for an image of every rank in CampaignShapes.
@@ -73,6 +75,7 @@ func Check(records []Record) *Report {
 		c.checkSaved(job, rollbacks)
 		c.checkLostWork(job, rollbacks)
 		c.checkIsolation(job, rollbacks)
+		c.checkStalls(job)
 	}
 	c.measureFaults()
 	return &c.Report

@@ -86,6 +86,12 @@ func (s *script) endIncarnation() *script {
 	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RECOVERING.String(), Incarnation: s.incarnation}})
 }
 
+// silence lets an outage of host pass, for which the job must wait 20 s.
+func (s *script) silence(host string, seconds int) *script {
+	endTime := s.getTime() + time.Duration(seconds)*time.Second
+	return s.add(Record{Fault: &Fault{Kind: "outage", Hosts: []string{host}, MinWait: 20 * time.Second, EndTime: endTime}}).wait(seconds - 1)
+}
+
 func (s *script) wait(seconds int) *script {
 	for range seconds {
 		s.add(Record{})
@@ -231,6 +237,10 @@ func TestCheck(t *testing.T) {
 		"other file":                       {newScript().run("a", 0, 20).exit("other"), []Promise{PromiseOutput}},
 		"no end":                           {newScript().run("a", 0, 20), []Promise{PromiseOutput}},
 		"stall during a fault":             {newScript().run("a", 0, 1).add(Record{Fault: &Fault{StalledJobs: []int{1}}}).exit("result"), []Promise{PromiseRecovery}},
+		"outage without a rollback":        {newScript().run("a", 0, 5).silence("a", 10).run("a", 5, 10).exit("result"), nil},
+		"needless rollback":                {newScript().run("a", 0, 5).silence("a", 10).place(2, "b").run("b", 0, 10).exit("result"), []Promise{PromiseIsolation}},
+		"rollback after the wait":          {newScript().run("a", 0, 5).silence("a", 20).place(2, "b").run("b", 0, 10).exit("result"), nil},
+		"stall after an outage":            {newScript().run("a", 0, 5).silence("a", 10).wait(31).run("a", 5, 10).exit("result"), []Promise{PromiseRecovery}},
 		"no observer":                      {newScript().exit("result"), []Promise{PromiseOutput}},
 		"too many VMs":                     {newScript().run("a", 0, 1).add(Record{Usage: &Usage{VMCount: 3, SlotCount: 2}}).exit("result"), []Promise{PromiseCapacity}},
 		"large store":                      {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
@@ -245,5 +255,21 @@ func TestCheck(t *testing.T) {
 				t.Errorf("the violations are %v (-expected +actual):\n%s", violations, difference)
 			}
 		})
+	}
+}
+
+func TestRequireCounts(t *testing.T) {
+	for name, test := range map[string]struct {
+		faultKinds, operations []string
+		violationCount         int
+	}{
+		"all took place":    {[]string{"outage"}, []string{OperationCheckpoint}, 0},
+		"too few faults":    {[]string{"outage", "outage", "crash"}, nil, 2},
+		"missing operation": {nil, []string{OperationMigrate}, 1},
+	} {
+		report := Check(newScript().run("a", 0, 5).silence("a", 10).checkpoint().run("a", 5, 10).exit("result").records)
+		if report.RequireCounts(test.faultKinds, test.operations); len(report.Violations) != test.violationCount {
+			t.Errorf("%s: the violations are %v, expected %d", name, report.Violations, test.violationCount)
+		}
 	}
 }

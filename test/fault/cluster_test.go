@@ -44,6 +44,7 @@ type cluster struct {
 	// directory is in memory. recordDirectory is on disk, and is kept if the test fails.
 	directory, recordDirectory string
 	gangPath                   string
+	evictionTimeout            time.Duration
 	authority                  *pki.Authority
 	managers, hosts            []*node
 	logs                       *logServer
@@ -72,8 +73,13 @@ type cluster struct {
 
 // startCluster starts the nodes and observers. It submits no job.
 func startCluster(t *testing.T, gangPath string, seed uint64, shapes []Shape) *cluster {
+	return startClusterWithWait(t, gangPath, seed, shapes, *evictionTimeoutFlag)
+}
+
+func startClusterWithWait(t *testing.T, gangPath string, seed uint64, shapes []Shape, evictionTimeout time.Duration) *cluster {
 	number := lastClusterNumber.Add(1)
 	c := &cluster{t: t, name: fmt.Sprintf("cluster%d", number), gangPath: gangPath, random: rand.New(rand.NewPCG(seed, 0)), lastSteps: map[int]Record{}}
+	c.evictionTimeout = evictionTimeout
 	c.placementRandom = rand.New(rand.NewPCG(0, seed))
 	stepperPath, shapes := prepareShapes(t, shapes)
 	c.directory, c.shapes = getSharedPath(c.name), shapes
@@ -136,7 +142,10 @@ func (c *cluster) createNodes(subnet string) {
 		c.managers, addresses, peers = append(c.managers, n), append(addresses, n.address+":7400"), append(peers, n.name+"="+n.address+":7401")
 	}
 	for _, n := range c.managers {
-		n.arguments = []string{"manager", "--peers", strings.Join(peers, ","), "--authority-dir", authorityDirectory, "--eviction-timeout", liveness.DefaultTimeout.String()}
+		n.arguments = []string{"manager", "--peers", strings.Join(peers, ","), "--authority-dir", authorityDirectory}
+		if c.evictionTimeout != liveness.DefaultEvictionTimeout {
+			n.arguments = append(n.arguments, "--eviction-timeout", c.evictionTimeout.String())
+		}
 	}
 	requireSuccess(c.t, daemon.WriteAdminConfig(c.authority, c.directory, addresses, 0, 0))
 	cpus, err := machine.ListCPUs()
@@ -283,8 +292,7 @@ func (c *cluster) dumpState() {
 func (c *cluster) checkHistory() *Report {
 	c.cancel()
 	c.tasks.Wait()
-	records, err := ReadHistories(filepath.Join(c.recordDirectory, "history.jsonl"))
-	requireSuccess(c.t, err)
+	records := c.readHistory()
 	c.logs.mu.Lock()
 	defer c.logs.mu.Unlock()
 	if c.logs.hasPanics {
@@ -294,6 +302,12 @@ func (c *cluster) checkHistory() *Report {
 	// Only the allowance for steps in progress accepts such a loss, so it deserves a look.
 	c.isHistoryKept = report.MaxLostIntervals > 1
 	return report
+}
+
+func (c *cluster) readHistory() []Record {
+	records, err := ReadHistories(filepath.Join(c.recordDirectory, "history.jsonl"))
+	requireSuccess(c.t, err)
+	return records
 }
 
 func requireNoViolations(t *testing.T, report *Report) {

@@ -23,7 +23,7 @@ func TestExport(t *testing.T) {
 		t.Skip("select with -export")
 	}
 	stepperPath, shapes := prepareShapes(t, CampaignShapes)
-	_, otherShapes := prepareShapes(t, append([]Shape{scenarioShape}, FileShapes...))
+	_, otherShapes := prepareShapes(t, append([]Shape{scenarioShape, outageShape, failureShape}, FileShapes...))
 	requireSuccess(t, errors.Join(WriteShapes(*exportFlag, shapes), WriteShapes(filepath.Join(*exportFlag, scenarioDirectoryName), otherShapes)))
 	testPath, err := os.Executable()
 	requireSuccess(t, err)

@@ -120,6 +120,8 @@ type Fault struct {
 	Detail string `json:"detail,omitempty"`
 	// Hosts are the hosts whose jobs the fault may restart.
 	Hosts []string `json:"hosts,omitempty"`
+	// MinWait is how long the fault must last before it may restart a job, which has at least that much work at risk.
+	MinWait time.Duration `json:"min_wait,omitempty"`
 	// DestroysCopies marks a fault that removes or damages what Hosts have synced.
 	DestroysCopies bool `json:"destroys_copies,omitempty"`
 	// IsLatent marks damage to stored blocks, which stays until something reads them.

@@ -50,7 +50,7 @@ func (c *checker) checkIsolation(job *jobHistory, rollbacks []rollback) {
 			return record.Operation.Name == OperationRestart && record.Operation.StartTime <= r.time && r.time <= record.Time+detectionPeriod
 		})
 		if !isRequested && !slices.ContainsFunc(c.faults, func(fault Record) bool { return c.isAffected(job, fault, r, rollbacks) }) {
-			c.addViolation(PromiseIsolation, "job %d restarted at %v with no fault on its hosts: %s", job.number, r.time, job.getStatus(r.time).Reason)
+			c.addViolation(PromiseIsolation, "job %d restarted at %v with no fault on its hosts that outlasted its wait: %s", job.number, r.time, job.getStatus(r.time).Reason)
 		}
 	}
 	rollbackCounts := map[int]uint64{}
@@ -73,7 +73,7 @@ func (c *checker) isAffected(j *jobHistory, fault Record, r restart, rollbacks [
 	if fault.Fault.IsLatent {
 		return j.hasReadDamage(fault, r)
 	}
-	if !isInEffect(fault, r.time) || len(fault.Fault.Hosts) == 0 {
+	if !isInEffect(fault, r.time) || !isWaitOver(fault, r.time) || len(fault.Fault.Hosts) == 0 {
 		return false
 	}
 	startTime, endTime := fault.Time-switchoverPeriod, min(r.time, fault.Fault.EndTime+switchoverPeriod)

@@ -88,6 +88,23 @@ func (j *jobHistory) findLongestStall(startTime, endTime time.Duration) (stall, 
 	return stall, stallEnd
 }
 
+// RequireCounts adds a violation unless each kind of fault has taken place, and each operation has succeeded, as often as it is listed.
+func (r *Report) RequireCounts(faultKinds, operations []string) {
+	require := func(names []string, getCount func(string) int) {
+		minCounts := map[string]int{}
+		for _, name := range names {
+			minCounts[name]++
+		}
+		for _, name := range slices.Sorted(maps.Keys(minCounts)) {
+			if count := getCount(name); count < minCounts[name] {
+				r.Violations = append(r.Violations, Violation{PromiseCoverage, fmt.Sprintf("%q took place %d times, expected at least %d", name, count, minCounts[name])})
+			}
+		}
+	}
+	require(faultKinds, func(kind string) int { return r.getStatistics(kind).Count })
+	require(operations, func(name string) int { return r.OperationCounts[name] })
+}
+
 // Add merges other into the report.
 func (r *Report) Add(other *Report) {
 	r.Violations = append(r.Violations, other.Violations...)
