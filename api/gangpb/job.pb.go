@@ -338,6 +338,8 @@ type JobSpec struct {
 	// The one program runs once, in the first VM. Its rank_count is the number of slots, on which its
 	// mpirun, mpiexec and srun start steps.
 	RunsOnce bool `protobuf:"varint,760,opt,name=runs_once,json=runsOnce" json:"runs_once,omitempty"`
+	// Destinations outside the job to which it may connect, as ADDRESS[/BITS][:PORT]. Only an administrator may set them.
+	OutboundDestinations []string `protobuf:"bytes,761,rep,name=outbound_destinations,json=outboundDestinations" json:"outbound_destinations,omitempty"`
 	// A stall of this duration restarts the job once if its checkpoint precedes the stall, and otherwise fails it.
 	// Unset means that a stall is only reported.
 	StallTimeout  *durationpb.Duration `protobuf:"bytes,295,opt,name=stall_timeout,json=stallTimeout" json:"stall_timeout,omitempty"`
@@ -667,6 +669,13 @@ func (x *JobSpec) GetRunsOnce() bool {
 		return x.RunsOnce
 	}
 	return false
+}
+
+func (x *JobSpec) GetOutboundDestinations() []string {
+	if x != nil {
+		return x.OutboundDestinations
+	}
+	return nil
 }
 
 func (x *JobSpec) GetStallTimeout() *durationpb.Duration {
@@ -1416,8 +1425,10 @@ type Job struct {
 	// Filled in replies to GetJob and WatchJob for users.
 	StepHistory *StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory" json:"step_history,omitempty"`
 	// Counts the cluster's jobs, from 1. A shared input has none.
-	Number      uint64       `protobuf:"varint,770,opt,name=number" json:"number,omitempty"`
-	Publication *Publication `protobuf:"bytes,771,opt,name=publication" json:"publication,omitempty"`
+	Number uint64 `protobuf:"varint,770,opt,name=number" json:"number,omitempty"`
+	// The managers' destinations for all jobs when this one was submitted. See JobSpec.outbound_destinations.
+	OutboundNetworks []string     `protobuf:"bytes,760,rep,name=outbound_networks,json=outboundNetworks" json:"outbound_networks,omitempty"`
+	Publication      *Publication `protobuf:"bytes,771,opt,name=publication" json:"publication,omitempty"`
 	// The event deadline_at_risk has been recorded, and the deadline is still at risk.
 	IsDeadlineAtRisk bool `protobuf:"varint,772,opt,name=is_deadline_at_risk,json=isDeadlineAtRisk" json:"is_deadline_at_risk,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1732,6 +1743,13 @@ func (x *Job) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Job) GetOutboundNetworks() []string {
+	if x != nil {
+		return x.OutboundNetworks
+	}
+	return nil
 }
 
 func (x *Job) GetPublication() *Publication {
@@ -2839,7 +2857,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd3\x0e\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x89\x0f\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2890,7 +2908,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\bdeadline\x18\x84\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12(\n" +
 	"\x0fpublished_paths\x18\x85\x06 \x03(\tR\x0epublishedPaths\x12&\n" +
 	"\x0epublished_logs\x18\x86\x06 \x03(\tR\rpublishedLogs\x12\x1c\n" +
-	"\truns_once\x18\xf8\x05 \x01(\bR\brunsOnce\x12?\n" +
+	"\truns_once\x18\xf8\x05 \x01(\bR\brunsOnce\x124\n" +
+	"\x15outbound_destinations\x18\xf9\x05 \x03(\tR\x14outboundDestinations\x12?\n" +
 	"\rstall_timeout\x18\xa7\x02 \x01(\v2\x19.google.protobuf.DurationR\fstallTimeoutJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"x\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
@@ -2939,7 +2958,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xd7\x10\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x85\x11\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -2985,7 +3004,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x0foutput_delivery\x18> \x01(\v2\x17.gang.v1.OutputDeliveryR\x0eoutputDelivery\x129\n" +
 	"\rshared_inputs\x18P \x03(\v2\x14.gang.v1.SharedInputR\fsharedInputs\x127\n" +
 	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x12\x17\n" +
-	"\x06number\x18\x82\x06 \x01(\x04R\x06number\x127\n" +
+	"\x06number\x18\x82\x06 \x01(\x04R\x06number\x12,\n" +
+	"\x11outbound_networks\x18\xf8\x05 \x03(\tR\x10outboundNetworks\x127\n" +
 	"\vpublication\x18\x83\x06 \x01(\v2\x14.gang.v1.PublicationR\vpublication\x12.\n" +
 	"\x13is_deadline_at_risk\x18\x84\x06 \x01(\bR\x10isDeadlineAtRisk\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +

@@ -64,9 +64,9 @@ type agent struct {
 	retention    *retentionQueue
 	witness      *witness.Host
 	reportReady  func()
-	// lastReport and leaderContactSeconds, a Unix time, are kept for the metrics.
-	lastReport           atomic.Pointer[gangpb.HostReport]
-	leaderContactSeconds atomic.Int64
+	// lastReport is kept for the metrics. leaderContactTime is that of the last directive, or nil.
+	lastReport        atomic.Pointer[gangpb.HostReport]
+	leaderContactTime atomic.Pointer[time.Time]
 	// clusterID is empty until the first directive. Only the goroutine of runSessions uses it.
 	clusterID string
 }
@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	metrics.RegisterAgent(config.Metrics, func() metrics.AgentState {
-		return metrics.AgentState{Description: a.description, Report: a.lastReport.Load(), LeaderContactTime: time.Unix(a.leaderContactSeconds.Load(), 0)}
+		return metrics.AgentState{Description: a.description, Report: a.lastReport.Load(), LeaderContactTime: a.getLeaderContactTime()}
 	})
 	a.serve(tasks)
 	<-ctx.Done()
@@ -185,7 +185,7 @@ func (a *agent) openStore() (err error) {
 func (a *agent) openBatchRunner() error {
 	a.batch = batch.NewRunner(batch.Config{
 		HostName: a.config.Name, Directory: a.getPath(batchDirectoryName), ScratchDirectory: filepath.Join(a.getPath(scratchDirectoryName), batchDirectoryName),
-		Store: a.store, Zones: a.zones, HiddenPaths: a.config.HiddenPaths, GracePeriod: batchGracePeriod,
+		Store: a.store, Zones: a.zones, HiddenPaths: a.config.HiddenPaths, GracePeriod: batchGracePeriod, WaitUntilMember: a.waitUntilMember,
 		OnStart: a.reportBatchStart, Commit: a.commitBatchOutput, OnEnd: a.reportBatchEnd, Logger: a.config.Logger,
 	})
 	a.onClose(a.batch.Close)
@@ -214,7 +214,8 @@ func (a *agent) openWorker() error {
 	}
 	a.worker = worker.NewHost(worker.Config{
 		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: cmp.Or[worker.Zones](a.config.Zones, a.zones),
-		OpenGroup: openGroup, ConnectWorker: a.connectWorker, Ping: a.ping, HiddenPaths: a.config.HiddenPaths, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
+		WaitUntilMember: a.waitUntilMember,
+		OpenGroup:       openGroup, ConnectWorker: a.connectWorker, Ping: a.ping, HiddenPaths: a.config.HiddenPaths, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 	})
 	a.onClose(a.worker.Close)
 	a.coordinators = &coordinators{agent: a}

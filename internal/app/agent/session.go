@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +81,6 @@ func (a *agent) runSession() error {
 			return errors.Join(context.Cause(ctx), err)
 		}
 		watchdog.RecordAnswer()
-		a.leaderContactSeconds.Store(time.Now().Unix())
 		a.witness.Observe(directive.DiskRevisions)
 		if !directive.Unchanged {
 			if err := a.applyDirective(directive); err != nil {
@@ -88,8 +88,21 @@ func (a *agent) runSession() error {
 			}
 			a.retention.replace(retentionList{directive.Retention, records})
 		}
+		a.leaderContactTime.Store(new(time.Now()))
 		a.reportReady()
 	}
+}
+
+// getLeaderContactTime returns the Unix epoch before the first directive.
+func (a *agent) getLeaderContactTime() time.Time {
+	return *cmp.Or(a.leaderContactTime.Load(), new(time.Unix(0, 0)))
+}
+
+// waitUntilMember relies on the leader evicting no silent host before the failure timeout. The margin covers the heartbeats' delay.
+func (a *agent) waitUntilMember(ctx context.Context) error {
+	return retry.Poll(ctx, reconnectDelay, func() (bool, error) {
+		return time.Since(a.getLeaderContactTime()) < a.failureTimeout.Get()-heartbeatInterval, nil
+	})
 }
 
 // sendReports ends with the stream, whose error Recv returns. It touches no disk and does not

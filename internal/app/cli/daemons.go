@@ -37,6 +37,7 @@ func (a *application) newManagerCommand() *cobra.Command {
 	flags.Var(&manager.FailureTimeout, "failure-timeout", "silence after which a host is suspected; raise it on every manager for a slow or congested network")
 	manager.EvictionTimeout = config.Duration(liveness.DefaultEvictionTimeout)
 	flags.Var(&manager.EvictionTimeout, "eviction-timeout", "longest wait for a suspected host before its jobs restart without it")
+	flags.StringSliceVar(&manager.OutboundNetworks, "outbound-networks", nil, "`destinations` to which every job may connect, each as ADDRESS[/BITS][:PORT]")
 	flags.StringSliceVar(&manager.SharedPaths, "shared-paths", nil, "`directories` that all hosts share, and that every job may write")
 	flags.StringSliceVar(&manager.PreemptingUsers, "preempting-users", nil, "`users` whose --priority also preempts the jobs of other users, as an administrator's does")
 	flags.BoolVar(&manager.CreatesAuthority, "init", false, "create the authority if it does not exist (implied for a single manager)")

@@ -62,6 +62,7 @@ func (a *application) newUpCommand() *cobra.Command {
 	addAgentStorageFlags(flags, &options.StagingMemory, &options.StorageBandwidth)
 	flags.Var(&options.FailureTimeout, "failure-timeout", "silence after which a host is suspected (default 3s)")
 	flags.Var(&options.EvictionTimeout, "eviction-timeout", "longest wait for a suspected host (default 1m)")
+	flags.StringSliceVar(&options.OutboundNetworks, "outbound-networks", nil, "`destinations` to which every job may connect, each as ADDRESS[/BITS][:PORT]")
 	flags.StringSliceVar(&options.SharedPaths, "shared-paths", nil, "`directories` that every job may write")
 	flags.BoolVar(&settings.UsesNamespace, "user-namespace", false, "run a new cluster in a user and network namespace (always, without root)")
 	return command

@@ -17,6 +17,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/base/atomicfile"
 	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/destination"
 	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/base/nodepaths"
 	"github.com/gang-cluster/gang/internal/base/pathname"
@@ -47,6 +48,8 @@ type Manager struct {
 	FailureTimeout, EvictionTimeout config.Duration
 	// PreemptingUsers may preempt the jobs of other users while this manager leads.
 	PreemptingUsers []string
+	// OutboundNetworks are the destinations that each job may reach which is submitted while this manager leads.
+	OutboundNetworks []string
 	// SharedPaths are absolute directories that all hosts share.
 	SharedPaths []string
 }
@@ -64,6 +67,9 @@ func (m Manager) Run(ctx context.Context) error {
 	failureTimeout := cmp.Or(time.Duration(m.FailureTimeout), liveness.DefaultTimeout)
 	if err := liveness.ValidateTimeout(failureTimeout); err != nil {
 		return err
+	}
+	if _, err := destination.Parse(m.OutboundNetworks); err != nil {
+		return fmt.Errorf("--outbound-networks: %w", err)
 	}
 	if err := pathname.CheckSharedPaths(m.SharedPaths); err != nil {
 		return err
@@ -102,6 +108,7 @@ func (m Manager) Run(ctx context.Context) error {
 			FailureTimeout:       failureTimeout,
 			EvictionTimeout:      evictionTimeout,
 			PreemptingUsers:      m.PreemptingUsers,
+			OutboundNetworks:     m.OutboundNetworks,
 			SharedPaths:          m.SharedPaths,
 			Metrics:              registry,
 			ListenAddress:        m.ListenAddress,

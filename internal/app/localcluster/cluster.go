@@ -64,6 +64,9 @@ func (c cluster) listManagers() []node {
 		for _, directory := range c.Options.SharedPaths {
 			own = append(own, "--shared-paths", directory)
 		}
+		for _, network := range c.Options.OutboundNetworks {
+			own = append(own, "--outbound-networks", network)
+		}
 		if c.Options.EvictionTimeout != 0 {
 			own = append(own, "--eviction-timeout", c.Options.EvictionTimeout.String())
 		}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/base/atomicfile"
 	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/destination"
 	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/host/machine"
@@ -56,13 +57,18 @@ type Options struct {
 	FailureTimeout   config.Duration `json:"failure_timeout,omitzero"`
 	EvictionTimeout  config.Duration `json:"eviction_timeout,omitzero"`
 	SharedPaths      []string        `json:"shared_paths,omitempty"`
+	OutboundNetworks []string        `json:"outbound_networks,omitempty"`
 }
 
 func (o Options) merge(stored Options) Options {
 	if o.SharedPaths == nil {
 		o.SharedPaths = stored.SharedPaths
 	}
+	if o.OutboundNetworks == nil {
+		o.OutboundNetworks = stored.OutboundNetworks
+	}
 	return Options{
+		OutboundNetworks: o.OutboundNetworks,
 		SharedPaths:      o.SharedPaths,
 		HostCount:        cmp.Or(o.HostCount, stored.HostCount, defaultHostCount),
 		ManagerCount:     cmp.Or(o.ManagerCount, stored.ManagerCount, 1),
@@ -87,6 +93,9 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--host-cpus is %d and --reserved-cpus is %d, expected at most %d", o.HostCPUCount, o.ReservedCPUCount, maxHostCPUCount)
 	case o.HostCPUCount > 0 && o.ReservedCPUCount > o.HostCPUCount:
 		return fmt.Errorf("--reserved-cpus is %d, which exceeds --host-cpus %d", o.ReservedCPUCount, o.HostCPUCount)
+	}
+	if _, err := destination.Parse(o.OutboundNetworks); err != nil {
+		return fmt.Errorf("--outbound-networks: %w", err)
 	}
 	if err := pathname.CheckSharedPaths(o.SharedPaths); err != nil {
 		return err

@@ -59,6 +59,8 @@ type Job struct {
 	WorkingDirectory string
 	// WrittenPaths has the directories and files that the job may change besides its input directory.
 	WrittenPaths []string
+	// OutboundDestinations has entries of the form ADDRESS[/BITS][:PORT].
+	OutboundDestinations []string
 	// OutputOnly has the directories of the input whose contents are not uploaded.
 	OutputOnly []string
 	// The next three are set only by job files.
@@ -93,6 +95,7 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&j.OutputOnly, "output-only", nil, "`path` in the input of a directory, or a link to one, that the job sees empty (repeatable)")
 	flags.StringArrayVar(&j.WrittenPaths, "write", nil, "upload this `path` too, and write the job's changes back to it (repeatable)")
 	flags.StringSliceVar(&j.After, "after", nil, "start once this `job` or ensemble has succeeded, with its output laid over the input (repeatable)")
+	flags.StringSliceVar(&j.OutboundDestinations, "connect", nil, "let the job connect to this `address`[/BITS][:PORT] outside it; for administrators (repeatable)")
 	flags.StringArrayVar(&j.Mounts, "mount", nil, "host `path` that every host must have, visible even in /tmp or ~/.ssh (repeatable)")
 	flags.VarP(&j.TimeLimit, "time-limit", "t", "end the job after this much running time")
 	flags.Var(NewDecimalValue(&j.Priority), "priority", "jobs with higher values start first, and preempt your MPI jobs with lower ones; other users' only if an administrator allows it")

@@ -80,6 +80,7 @@ type Core struct {
 
 	managerName      string
 	preemptingUsers  []string
+	outboundNetworks []string
 	clusterID        string
 	isRestorePending bool
 	// removedSinceRestore holds the IDs of jobs that this term removed while hosts must keep their data.
@@ -118,6 +119,8 @@ type Config struct {
 	EvictionTimeout time.Duration
 	// PreemptingUsers may preempt the jobs of other users, as administrators may.
 	PreemptingUsers []string
+	// OutboundNetworks are the destinations that every new job may reach.
+	OutboundNetworks []string
 	// AuthorityFingerprint identifies the cluster's current certificate authority.
 	AuthorityFingerprint string
 }
@@ -137,6 +140,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		isolation:            isolation{hasOtherManagers: config.HasOtherManagers, followsResignation: endsWithResignation(snapshot.GetEvents())},
 		managerName:          config.Name,
 		preemptingUsers:      config.PreemptingUsers,
+		outboundNetworks:     config.OutboundNetworks,
 		staleHosts:           map[string]bool{},
 		inputs:               inputIndex{},
 		removals:             newRemovalSet(snapshot.GetRemovedJobIds()),

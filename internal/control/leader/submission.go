@@ -48,6 +48,9 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if err != nil {
 		return nil, convertSpecError(err)
 	}
+	if err := checkOutboundDestinations(caller, spec); err != nil {
+		return nil, err
+	}
 	if err := c.resolveDependencies(caller, spec); err != nil {
 		return nil, err
 	}
@@ -62,6 +65,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		Owner:      &gangpb.Owner{Name: caller.Name, Uid: caller.UID, Gid: caller.GID},
 		SubmitTime: timestamppb.New(c.now),
 
+		OutboundNetworks:      c.outboundNetworks,
 		AwaitsDependencies:    len(spec.GetAfter()) > 0,
 		UnconfirmedOutputTime: c.findUnconfirmedOutputTime(spec),
 	}}

@@ -30,6 +30,8 @@ type Config struct {
 	EvictionTimeout time.Duration
 	// PreemptingUsers may preempt the jobs of other users, as administrators may.
 	PreemptingUsers []string
+	// OutboundNetworks are the destinations that every job may reach.
+	OutboundNetworks []string
 	// SharedPaths are directories that all hosts share. Each is a root of every job that is submitted where it is shared too.
 	SharedPaths []string
 	// Metrics, if set, receives the manager's metrics.

@@ -190,6 +190,7 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
 	leaderConfig := leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout, EvictionTimeout: m.config.EvictionTimeout, PreemptingUsers: m.config.PreemptingUsers}
 	leaderConfig.HasOtherManagers = len(m.config.Peers) > 1 || len(m.config.EtcdEndpoints) > 0
+	leaderConfig.OutboundNetworks = m.config.OutboundNetworks
 	leaderConfig.AuthorityFingerprint = m.config.Credentials.GetAuthorityFingerprint()
 	d := newDriver(leader.New(leaderConfig, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
 	d.recordsCheck = &recordsCheck{term: term, termID: cryptorand.Text()}

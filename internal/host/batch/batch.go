@@ -35,6 +35,8 @@ type Config struct {
 	Store            *store.Store
 	Zones            *zone.Zones
 	HiddenPaths      []string
+	// WaitUntilMember returns while the leader cannot have evicted this host, or with an error once ctx has ended.
+	WaitUntilMember func(ctx context.Context) error
 	// GracePeriod separates SIGTERM from SIGKILL when a job is stopped.
 	GracePeriod time.Duration
 	// OnStart, Commit and OnEnd report to the leader. Their context ends when the job is withdrawn.

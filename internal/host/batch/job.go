@@ -184,7 +184,10 @@ func (j *job) runInZone(directory *jobDirectory) (end ending, err error) {
 		return end, err
 	}
 	config.Hostname, config.Attach = j.config.HostName, group.Attach
-	config.NotifySyscalls = listNotifiedSyscalls(j.description.Spec)
+	config.NotifySyscalls = listNotifiedSyscalls(j.description)
+	if j.description.HasOutboundDestinations() {
+		config.Address = vnet.GetRankAddress(0) // Without one, getaddrinfo with AI_ADDRCONFIG finds no IPv4 address.
+	}
 	end.status, err = j.runInSandbox(config, directory.mount)
 	end.cpuTime, end.wasOOMKilled = group.GetCPUTime(), group.WasOOMKilled()
 	return end, err
@@ -198,11 +201,13 @@ func (j *job) runInSandbox(config sandbox.Config, mount *jobfs.Mount) (status sa
 		return status, err
 	}
 	defer box.Kill()
+	outbound, closeOutbound := j.openOutbound()
+	defer closeOutbound()
 	if listener := box.GetListener(); listener != nil {
 		ctx, cancel := context.WithCancel(j.ctx)
 		defer cancel()
 		go func() {
-			if err := vnet.ServeCalls(ctx, listener, newCallHandler(j.description.Spec, box, mount)); err != nil && ctx.Err() == nil {
+			if err := vnet.ServeCalls(ctx, listener, j.newCallHandler(box, mount, outbound)); err != nil && ctx.Err() == nil {
 				j.kill(fmt.Errorf("serve the command's system calls: %w", err))
 			}
 		}()
@@ -217,6 +222,7 @@ func (j *job) runInSandbox(config sandbox.Config, mount *jobfs.Mount) (status sa
 	}()
 	go j.config.OnStart(j.ctx, j.description, pid)
 	status, err = j.superviseProgram(box)
+	j.flushOutbound(outbound)
 	forwarders.Wait()
 	warnings := []byte(guestenv.FormatWarnings("the command", box.GetLeftovers()))
 	err = cmp.Or(err, j.appendOutput(gangpb.LogStream_LOG_STREAM_STDERR, warnings, true))

@@ -1,6 +1,9 @@
 package batch
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/host/crossroot"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
@@ -10,8 +13,11 @@ import (
 )
 
 // listNotifiedSyscalls is empty for most jobs. Any other job is supervised, because a signal could make its notified calls fail with EINTR.
-func listNotifiedSyscalls(spec *gangpb.JobSpec) []int {
-	numbers := crossroot.ListSyscalls(spec)
+func listNotifiedSyscalls(description *gangpb.Job) []int {
+	numbers := crossroot.ListSyscalls(description.Spec)
+	if description.HasOutboundDestinations() {
+		numbers = slices.Concat(numbers, vnet.OutboundSyscalls)
+	}
 	if len(numbers) == 0 {
 		return nil
 	}
@@ -19,16 +25,21 @@ func listNotifiedSyscalls(spec *gangpb.JobSpec) []int {
 }
 
 // newCallHandler returns the handler of listNotifiedSyscalls.
-func newCallHandler(spec *gangpb.JobSpec, box *sandbox.Sandbox, mount *jobfs.Mount) func(vnet.DelegatedCall) {
-	supervisor, server := vm.NewSupervisor(box), crossroot.NewServer(spec, mount)
+func (j *job) newCallHandler(box *sandbox.Sandbox, mount *jobfs.Mount, outbound *vnet.Outbound) func(vnet.DelegatedCall) {
+	spec := j.description.Spec
+	supervisor, server, crossRootNumbers := vm.NewSupervisor(box), crossroot.NewServer(spec, mount), crossroot.ListSyscalls(spec)
 	return func(call vnet.DelegatedCall) {
-		switch _, number, _ := call.GetRequest(); number {
-		case vm.ProgramStartSyscall:
+		switch _, number, _ := call.GetRequest(); {
+		case number == vm.ProgramStartSyscall:
 			supervisor.ServeProgramStart(call)
-		case vm.AttachSyscall:
+		case number == vm.AttachSyscall:
 			supervisor.ServeAttach(call)
-		default:
+		case slices.Contains(crossRootNumbers, number):
 			server.ServeCall(call)
+		default:
+			if err := outbound.ServeCall(call); err != nil {
+				j.kill(fmt.Errorf("serve system call %d: %w", number, err))
+			}
 		}
 	}
 }

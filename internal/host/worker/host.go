@@ -50,6 +50,8 @@ type Config struct {
 	HiddenPaths []string
 	// ConnectWorker returns a client for the agent at address.
 	ConnectWorker func(address string) (workerpb.WorkerClient, error)
+	// WaitUntilMember returns while the leader cannot have evicted this host, or with an error once ctx has ended.
+	WaitUntilMember func(ctx context.Context) error
 	// Ping returns an error if the agent at address does not answer.
 	Ping func(ctx context.Context, address string) error
 	// ProbeStreamAddress returns an error if no stream between ranks can be opened to address.

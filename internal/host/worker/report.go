@@ -58,7 +58,7 @@ func (j *job) buildReport() *workerpb.Report {
 	sampled, _ := j.sampling.Run(samplingTimeout, j.sampleRanks)
 	report := &workerpb.Report{Signals: sampled.GetSignals(), Samples: sampled.GetSamples(), TransferredBytes: sampled.GetTransferredBytes()}
 	for _, m := range j.listMembers() {
-		if exit := m.GetExit(); exit != nil {
+		if exit := m.GetExit(); exit != nil && !m.withholdsExit(exit) {
 			report.Exits = append(report.Exits, exit)
 		}
 	}

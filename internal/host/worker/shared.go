@@ -10,6 +10,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/pmipb"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/runtime/gateway"
 	"github.com/gang-cluster/gang/internal/runtime/pmi"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
@@ -31,6 +32,7 @@ type sharedState struct {
 	log      *joblog.Log
 	admitLog diskspace.AdmitFunc
 	exchange *pmi.Exchange
+	gateway  *gateway.Gateway
 
 	directoryImages *imageSeries
 	logImages       *imageSeries
@@ -41,6 +43,7 @@ type sharedState struct {
 
 func (j *job) openShared(current *operation, description *gangpb.Job) error {
 	shared := &sharedState{directoryImages: j.newImageSeries(), logImages: j.newImageSeries(), admitLog: diskspace.NewGuard(j.directory, diskspace.MPI)}
+	shared.gateway = j.openGateway(description)
 	shared.hostFiles = &archiver{job: j, images: j.newImageSeries(), restored: description}
 	err := DescribeRestoreError(description, gangpb.ImageDirectory, j.openDirectory(current.ctx, shared, description))
 	if err == nil {
@@ -143,6 +146,7 @@ func (s *sharedState) discard() {
 }
 
 func (s *sharedState) close() {
+	s.gateway.Close()
 	s.discard()
 	if s.files != nil {
 		s.files.Close()

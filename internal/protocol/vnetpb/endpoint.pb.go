@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OutboundConnection_PeerState int32
+
+const (
+	OutboundConnection_PEER_STATE_OPEN  OutboundConnection_PeerState = 0
+	OutboundConnection_PEER_STATE_ENDED OutboundConnection_PeerState = 1
+	OutboundConnection_PEER_STATE_RESET OutboundConnection_PeerState = 2
+)
+
+// Enum value maps for OutboundConnection_PeerState.
+var (
+	OutboundConnection_PeerState_name = map[int32]string{
+		0: "PEER_STATE_OPEN",
+		1: "PEER_STATE_ENDED",
+		2: "PEER_STATE_RESET",
+	}
+	OutboundConnection_PeerState_value = map[string]int32{
+		"PEER_STATE_OPEN":  0,
+		"PEER_STATE_ENDED": 1,
+		"PEER_STATE_RESET": 2,
+	}
+)
+
+func (x OutboundConnection_PeerState) Enum() *OutboundConnection_PeerState {
+	p := new(OutboundConnection_PeerState)
+	*p = x
+	return p
+}
+
+func (x OutboundConnection_PeerState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OutboundConnection_PeerState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_vnetpb_endpoint_proto_enumTypes[0].Descriptor()
+}
+
+func (OutboundConnection_PeerState) Type() protoreflect.EnumType {
+	return &file_internal_protocol_vnetpb_endpoint_proto_enumTypes[0]
+}
+
+func (x OutboundConnection_PeerState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OutboundConnection_PeerState.Descriptor instead.
+func (OutboundConnection_PeerState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // Endpoint is the saved network state of one rank.
 type Endpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -31,9 +80,10 @@ type Endpoint struct {
 	Streams       []*Stream       `protobuf:"bytes,4,rep,name=streams,proto3" json:"streams,omitempty"`
 	NativeSockets []*NativeSocket `protobuf:"bytes,5,rep,name=native_sockets,json=nativeSockets,proto3" json:"native_sockets,omitempty"`
 	// The number of ports that bind has selected.
-	BindCount     uint32 `protobuf:"varint,6,opt,name=bind_count,json=bindCount,proto3" json:"bind_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BindCount           uint32                `protobuf:"varint,6,opt,name=bind_count,json=bindCount,proto3" json:"bind_count,omitempty"`
+	OutboundConnections []*OutboundConnection `protobuf:"bytes,760,rep,name=outbound_connections,json=outboundConnections,proto3" json:"outbound_connections,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Endpoint) Reset() {
@@ -108,6 +158,149 @@ func (x *Endpoint) GetBindCount() uint32 {
 	return 0
 }
 
+func (x *Endpoint) GetOutboundConnections() []*OutboundConnection {
+	if x != nil {
+		return x.OutboundConnections
+	}
+	return nil
+}
+
+// OutboundConnection is a guest's side of a connection through the job's gateway.
+type OutboundConnection struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ConnectionId uint64                 `protobuf:"varint,1,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	// The inode number of the guest's socket at the cut. Zero if the guest has closed it.
+	FileId       uint64    `protobuf:"varint,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	LocalAddress *Address  `protobuf:"bytes,3,opt,name=local_address,json=localAddress,proto3" json:"local_address,omitempty"`
+	PeerAddress  *Address  `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	Options      []*Option `protobuf:"bytes,5,rep,name=options,proto3" json:"options,omitempty"`
+	// What the guest wrote after the sent_offset bytes that the gateway has confirmed.
+	Unsent        []byte `protobuf:"bytes,6,opt,name=unsent,proto3" json:"unsent,omitempty"`
+	SentOffset    uint64 `protobuf:"varint,7,opt,name=sent_offset,json=sentOffset,proto3" json:"sent_offset,omitempty"`
+	HasGuestEnded bool   `protobuf:"varint,8,opt,name=has_guest_ended,json=hasGuestEnded,proto3" json:"has_guest_ended,omitempty"`
+	IsGuestReset  bool   `protobuf:"varint,9,opt,name=is_guest_reset,json=isGuestReset,proto3" json:"is_guest_reset,omitempty"`
+	// The bytes before received_offset that the guest has not read, and what follows them.
+	Inbound        []byte                       `protobuf:"bytes,10,opt,name=inbound,proto3" json:"inbound,omitempty"`
+	ReceivedOffset uint64                       `protobuf:"varint,11,opt,name=received_offset,json=receivedOffset,proto3" json:"received_offset,omitempty"`
+	PeerState      OutboundConnection_PeerState `protobuf:"varint,12,opt,name=peer_state,json=peerState,proto3,enum=gang.vnet.v1.OutboundConnection_PeerState" json:"peer_state,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OutboundConnection) Reset() {
+	*x = OutboundConnection{}
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutboundConnection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutboundConnection) ProtoMessage() {}
+
+func (x *OutboundConnection) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutboundConnection.ProtoReflect.Descriptor instead.
+func (*OutboundConnection) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OutboundConnection) GetConnectionId() uint64 {
+	if x != nil {
+		return x.ConnectionId
+	}
+	return 0
+}
+
+func (x *OutboundConnection) GetFileId() uint64 {
+	if x != nil {
+		return x.FileId
+	}
+	return 0
+}
+
+func (x *OutboundConnection) GetLocalAddress() *Address {
+	if x != nil {
+		return x.LocalAddress
+	}
+	return nil
+}
+
+func (x *OutboundConnection) GetPeerAddress() *Address {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return nil
+}
+
+func (x *OutboundConnection) GetOptions() []*Option {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *OutboundConnection) GetUnsent() []byte {
+	if x != nil {
+		return x.Unsent
+	}
+	return nil
+}
+
+func (x *OutboundConnection) GetSentOffset() uint64 {
+	if x != nil {
+		return x.SentOffset
+	}
+	return 0
+}
+
+func (x *OutboundConnection) GetHasGuestEnded() bool {
+	if x != nil {
+		return x.HasGuestEnded
+	}
+	return false
+}
+
+func (x *OutboundConnection) GetIsGuestReset() bool {
+	if x != nil {
+		return x.IsGuestReset
+	}
+	return false
+}
+
+func (x *OutboundConnection) GetInbound() []byte {
+	if x != nil {
+		return x.Inbound
+	}
+	return nil
+}
+
+func (x *OutboundConnection) GetReceivedOffset() uint64 {
+	if x != nil {
+		return x.ReceivedOffset
+	}
+	return 0
+}
+
+func (x *OutboundConnection) GetPeerState() OutboundConnection_PeerState {
+	if x != nil {
+		return x.PeerState
+	}
+	return OutboundConnection_PEER_STATE_OPEN
+}
+
 // Address is an IP address and port as the guest sees them.
 type Address struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -119,7 +312,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[1]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +324,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[1]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +337,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Address) GetIp() []byte {
@@ -173,7 +366,7 @@ type Option struct {
 
 func (x *Option) Reset() {
 	*x = Option{}
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[2]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +378,7 @@ func (x *Option) String() string {
 func (*Option) ProtoMessage() {}
 
 func (x *Option) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[2]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +391,7 @@ func (x *Option) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Option.ProtoReflect.Descriptor instead.
 func (*Option) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Option) GetLevel() int32 {
@@ -237,7 +430,7 @@ type Listener struct {
 
 func (x *Listener) Reset() {
 	*x = Listener{}
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[3]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +442,7 @@ func (x *Listener) String() string {
 func (*Listener) ProtoMessage() {}
 
 func (x *Listener) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[3]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +455,7 @@ func (x *Listener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listener.ProtoReflect.Descriptor instead.
 func (*Listener) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Listener) GetFileId() uint64 {
@@ -312,7 +505,7 @@ type StreamEnd struct {
 
 func (x *StreamEnd) Reset() {
 	*x = StreamEnd{}
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[4]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +517,7 @@ func (x *StreamEnd) String() string {
 func (*StreamEnd) ProtoMessage() {}
 
 func (x *StreamEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[4]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +530,7 @@ func (x *StreamEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEnd.ProtoReflect.Descriptor instead.
 func (*StreamEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamEnd) GetStreamId() uint64 {
@@ -384,7 +577,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[5]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +589,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[5]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +602,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stream) GetEnd() *StreamEnd {
@@ -523,7 +716,7 @@ type UrgentMark struct {
 
 func (x *UrgentMark) Reset() {
 	*x = UrgentMark{}
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[6]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +728,7 @@ func (x *UrgentMark) String() string {
 func (*UrgentMark) ProtoMessage() {}
 
 func (x *UrgentMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[6]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +741,7 @@ func (x *UrgentMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UrgentMark.ProtoReflect.Descriptor instead.
 func (*UrgentMark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UrgentMark) GetOffset() uint64 {
@@ -589,7 +782,7 @@ type NativeSocket struct {
 
 func (x *NativeSocket) Reset() {
 	*x = NativeSocket{}
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[7]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +794,7 @@ func (x *NativeSocket) String() string {
 func (*NativeSocket) ProtoMessage() {}
 
 func (x *NativeSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[7]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +807,7 @@ func (x *NativeSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeSocket.ProtoReflect.Descriptor instead.
 func (*NativeSocket) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NativeSocket) GetFileId() uint64 {
@@ -697,7 +890,7 @@ type Datagram struct {
 
 func (x *Datagram) Reset() {
 	*x = Datagram{}
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[8]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +902,7 @@ func (x *Datagram) String() string {
 func (*Datagram) ProtoMessage() {}
 
 func (x *Datagram) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[8]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +915,7 @@ func (x *Datagram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Datagram.ProtoReflect.Descriptor instead.
 func (*Datagram) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Datagram) GetSource() *Address {
@@ -756,7 +949,7 @@ type StreamCounters struct {
 
 func (x *StreamCounters) Reset() {
 	*x = StreamCounters{}
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[9]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +961,7 @@ func (x *StreamCounters) String() string {
 func (*StreamCounters) ProtoMessage() {}
 
 func (x *StreamCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[9]
+	mi := &file_internal_protocol_vnetpb_endpoint_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +974,7 @@ func (x *StreamCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCounters.ProtoReflect.Descriptor instead.
 func (*StreamCounters) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamCounters) GetEnd() *StreamEnd {
@@ -837,7 +1030,7 @@ var File_internal_protocol_vnetpb_endpoint_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_vnetpb_endpoint_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/vnetpb/endpoint.proto\x12\fgang.vnet.v1\"\x9e\x02\n" +
+	"'internal/protocol/vnetpb/endpoint.proto\x12\fgang.vnet.v1\"\xf4\x02\n" +
 	"\bEndpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rconnect_count\x18\x02 \x01(\rR\fconnectCount\x124\n" +
@@ -845,7 +1038,28 @@ const file_internal_protocol_vnetpb_endpoint_proto_rawDesc = "" +
 	"\astreams\x18\x04 \x03(\v2\x14.gang.vnet.v1.StreamR\astreams\x12A\n" +
 	"\x0enative_sockets\x18\x05 \x03(\v2\x1a.gang.vnet.v1.NativeSocketR\rnativeSockets\x12\x1d\n" +
 	"\n" +
-	"bind_count\x18\x06 \x01(\rR\tbindCount\"-\n" +
+	"bind_count\x18\x06 \x01(\rR\tbindCount\x12T\n" +
+	"\x14outbound_connections\x18\xf8\x05 \x03(\v2 .gang.vnet.v1.OutboundConnectionR\x13outboundConnections\"\xdb\x04\n" +
+	"\x12OutboundConnection\x12#\n" +
+	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x17\n" +
+	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12:\n" +
+	"\rlocal_address\x18\x03 \x01(\v2\x15.gang.vnet.v1.AddressR\flocalAddress\x128\n" +
+	"\fpeer_address\x18\x04 \x01(\v2\x15.gang.vnet.v1.AddressR\vpeerAddress\x12.\n" +
+	"\aoptions\x18\x05 \x03(\v2\x14.gang.vnet.v1.OptionR\aoptions\x12\x16\n" +
+	"\x06unsent\x18\x06 \x01(\fR\x06unsent\x12\x1f\n" +
+	"\vsent_offset\x18\a \x01(\x04R\n" +
+	"sentOffset\x12&\n" +
+	"\x0fhas_guest_ended\x18\b \x01(\bR\rhasGuestEnded\x12$\n" +
+	"\x0eis_guest_reset\x18\t \x01(\bR\fisGuestReset\x12\x18\n" +
+	"\ainbound\x18\n" +
+	" \x01(\fR\ainbound\x12'\n" +
+	"\x0freceived_offset\x18\v \x01(\x04R\x0ereceivedOffset\x12I\n" +
+	"\n" +
+	"peer_state\x18\f \x01(\x0e2*.gang.vnet.v1.OutboundConnection.PeerStateR\tpeerState\"L\n" +
+	"\tPeerState\x12\x13\n" +
+	"\x0fPEER_STATE_OPEN\x10\x00\x12\x14\n" +
+	"\x10PEER_STATE_ENDED\x10\x01\x12\x14\n" +
+	"\x10PEER_STATE_RESET\x10\x02\"-\n" +
 	"\aAddress\x12\x0e\n" +
 	"\x02ip\x18\x01 \x01(\fR\x02ip\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\"H\n" +
@@ -921,41 +1135,49 @@ func file_internal_protocol_vnetpb_endpoint_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_vnetpb_endpoint_proto_rawDescData
 }
 
-var file_internal_protocol_vnetpb_endpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_protocol_vnetpb_endpoint_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_protocol_vnetpb_endpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_protocol_vnetpb_endpoint_proto_goTypes = []any{
-	(*Endpoint)(nil),       // 0: gang.vnet.v1.Endpoint
-	(*Address)(nil),        // 1: gang.vnet.v1.Address
-	(*Option)(nil),         // 2: gang.vnet.v1.Option
-	(*Listener)(nil),       // 3: gang.vnet.v1.Listener
-	(*StreamEnd)(nil),      // 4: gang.vnet.v1.StreamEnd
-	(*Stream)(nil),         // 5: gang.vnet.v1.Stream
-	(*UrgentMark)(nil),     // 6: gang.vnet.v1.UrgentMark
-	(*NativeSocket)(nil),   // 7: gang.vnet.v1.NativeSocket
-	(*Datagram)(nil),       // 8: gang.vnet.v1.Datagram
-	(*StreamCounters)(nil), // 9: gang.vnet.v1.StreamCounters
+	(OutboundConnection_PeerState)(0), // 0: gang.vnet.v1.OutboundConnection.PeerState
+	(*Endpoint)(nil),                  // 1: gang.vnet.v1.Endpoint
+	(*OutboundConnection)(nil),        // 2: gang.vnet.v1.OutboundConnection
+	(*Address)(nil),                   // 3: gang.vnet.v1.Address
+	(*Option)(nil),                    // 4: gang.vnet.v1.Option
+	(*Listener)(nil),                  // 5: gang.vnet.v1.Listener
+	(*StreamEnd)(nil),                 // 6: gang.vnet.v1.StreamEnd
+	(*Stream)(nil),                    // 7: gang.vnet.v1.Stream
+	(*UrgentMark)(nil),                // 8: gang.vnet.v1.UrgentMark
+	(*NativeSocket)(nil),              // 9: gang.vnet.v1.NativeSocket
+	(*Datagram)(nil),                  // 10: gang.vnet.v1.Datagram
+	(*StreamCounters)(nil),            // 11: gang.vnet.v1.StreamCounters
 }
 var file_internal_protocol_vnetpb_endpoint_proto_depIdxs = []int32{
-	3,  // 0: gang.vnet.v1.Endpoint.listeners:type_name -> gang.vnet.v1.Listener
-	5,  // 1: gang.vnet.v1.Endpoint.streams:type_name -> gang.vnet.v1.Stream
-	7,  // 2: gang.vnet.v1.Endpoint.native_sockets:type_name -> gang.vnet.v1.NativeSocket
-	1,  // 3: gang.vnet.v1.Listener.address:type_name -> gang.vnet.v1.Address
-	2,  // 4: gang.vnet.v1.Listener.options:type_name -> gang.vnet.v1.Option
-	4,  // 5: gang.vnet.v1.Stream.end:type_name -> gang.vnet.v1.StreamEnd
-	1,  // 6: gang.vnet.v1.Stream.local_address:type_name -> gang.vnet.v1.Address
-	1,  // 7: gang.vnet.v1.Stream.peer_address:type_name -> gang.vnet.v1.Address
-	2,  // 8: gang.vnet.v1.Stream.options:type_name -> gang.vnet.v1.Option
-	6,  // 9: gang.vnet.v1.Stream.urgent_mark:type_name -> gang.vnet.v1.UrgentMark
-	1,  // 10: gang.vnet.v1.NativeSocket.local_address:type_name -> gang.vnet.v1.Address
-	1,  // 11: gang.vnet.v1.NativeSocket.peer_address:type_name -> gang.vnet.v1.Address
-	2,  // 12: gang.vnet.v1.NativeSocket.options:type_name -> gang.vnet.v1.Option
-	8,  // 13: gang.vnet.v1.NativeSocket.datagrams:type_name -> gang.vnet.v1.Datagram
-	1,  // 14: gang.vnet.v1.Datagram.source:type_name -> gang.vnet.v1.Address
-	4,  // 15: gang.vnet.v1.StreamCounters.end:type_name -> gang.vnet.v1.StreamEnd
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 0: gang.vnet.v1.Endpoint.listeners:type_name -> gang.vnet.v1.Listener
+	7,  // 1: gang.vnet.v1.Endpoint.streams:type_name -> gang.vnet.v1.Stream
+	9,  // 2: gang.vnet.v1.Endpoint.native_sockets:type_name -> gang.vnet.v1.NativeSocket
+	2,  // 3: gang.vnet.v1.Endpoint.outbound_connections:type_name -> gang.vnet.v1.OutboundConnection
+	3,  // 4: gang.vnet.v1.OutboundConnection.local_address:type_name -> gang.vnet.v1.Address
+	3,  // 5: gang.vnet.v1.OutboundConnection.peer_address:type_name -> gang.vnet.v1.Address
+	4,  // 6: gang.vnet.v1.OutboundConnection.options:type_name -> gang.vnet.v1.Option
+	0,  // 7: gang.vnet.v1.OutboundConnection.peer_state:type_name -> gang.vnet.v1.OutboundConnection.PeerState
+	3,  // 8: gang.vnet.v1.Listener.address:type_name -> gang.vnet.v1.Address
+	4,  // 9: gang.vnet.v1.Listener.options:type_name -> gang.vnet.v1.Option
+	6,  // 10: gang.vnet.v1.Stream.end:type_name -> gang.vnet.v1.StreamEnd
+	3,  // 11: gang.vnet.v1.Stream.local_address:type_name -> gang.vnet.v1.Address
+	3,  // 12: gang.vnet.v1.Stream.peer_address:type_name -> gang.vnet.v1.Address
+	4,  // 13: gang.vnet.v1.Stream.options:type_name -> gang.vnet.v1.Option
+	8,  // 14: gang.vnet.v1.Stream.urgent_mark:type_name -> gang.vnet.v1.UrgentMark
+	3,  // 15: gang.vnet.v1.NativeSocket.local_address:type_name -> gang.vnet.v1.Address
+	3,  // 16: gang.vnet.v1.NativeSocket.peer_address:type_name -> gang.vnet.v1.Address
+	4,  // 17: gang.vnet.v1.NativeSocket.options:type_name -> gang.vnet.v1.Option
+	10, // 18: gang.vnet.v1.NativeSocket.datagrams:type_name -> gang.vnet.v1.Datagram
+	3,  // 19: gang.vnet.v1.Datagram.source:type_name -> gang.vnet.v1.Address
+	6,  // 20: gang.vnet.v1.StreamCounters.end:type_name -> gang.vnet.v1.StreamEnd
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_vnetpb_endpoint_proto_init() }
@@ -968,13 +1190,14 @@ func file_internal_protocol_vnetpb_endpoint_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_vnetpb_endpoint_proto_rawDesc), len(file_internal_protocol_vnetpb_endpoint_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   10,
+			NumEnums:      1,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_protocol_vnetpb_endpoint_proto_goTypes,
 		DependencyIndexes: file_internal_protocol_vnetpb_endpoint_proto_depIdxs,
+		EnumInfos:         file_internal_protocol_vnetpb_endpoint_proto_enumTypes,
 		MessageInfos:      file_internal_protocol_vnetpb_endpoint_proto_msgTypes,
 	}.Build()
 	File_internal_protocol_vnetpb_endpoint_proto = out.File

@@ -84,6 +84,58 @@ func (FailureKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{0}
 }
 
+type CallGatewayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Request       *vnetpb.GatewayRequest `protobuf:"bytes,2,opt,name=request" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallGatewayRequest) Reset() {
+	*x = CallGatewayRequest{}
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallGatewayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallGatewayRequest) ProtoMessage() {}
+
+func (x *CallGatewayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallGatewayRequest.ProtoReflect.Descriptor instead.
+func (*CallGatewayRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CallGatewayRequest) GetJob() *gangpb.JobIncarnation {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *CallGatewayRequest) GetRequest() *vnetpb.GatewayRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // Command is one step of an operation.
 //
 //	start:     OpenShared, Prepare, Start
@@ -135,7 +187,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[0]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +199,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[0]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +212,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Command) GetJob() *gangpb.JobIncarnation {
@@ -511,7 +563,7 @@ type OpenShared struct {
 
 func (x *OpenShared) Reset() {
 	*x = OpenShared{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[1]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +575,7 @@ func (x *OpenShared) String() string {
 func (*OpenShared) ProtoMessage() {}
 
 func (x *OpenShared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[1]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +588,7 @@ func (x *OpenShared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShared.ProtoReflect.Descriptor instead.
 func (*OpenShared) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OpenShared) GetJob() *gangpb.Job {
@@ -556,7 +608,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +620,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +633,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Prepare) GetJob() *gangpb.Job {
@@ -602,7 +654,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +666,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +679,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Start) GetSignals() []*gangpb.JobSignal {
@@ -648,7 +700,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +712,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +725,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Freeze) GetMovingRanks() []uint32 {
@@ -693,7 +745,7 @@ type Capture struct {
 
 func (x *Capture) Reset() {
 	*x = Capture{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +757,7 @@ func (x *Capture) String() string {
 func (*Capture) ProtoMessage() {}
 
 func (x *Capture) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +770,7 @@ func (x *Capture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capture.ProtoReflect.Descriptor instead.
 func (*Capture) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{6}
 }
 
 // Resume ends a cut's pause. A cut without this step keeps the ranks frozen until Finish.
@@ -730,7 +782,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +794,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +807,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 // Save stores and pins each captured image here and on its replica host, also if its rank has left.
@@ -776,7 +828,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +840,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +853,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Save) GetPlan() *gangpb.CheckpointPlan {
@@ -848,7 +900,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +912,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +925,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 // Presave saves the memory of running ranks that has stopped changing, if the cut would otherwise
@@ -888,7 +940,7 @@ type Presave struct {
 
 func (x *Presave) Reset() {
 	*x = Presave{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +952,7 @@ func (x *Presave) String() string {
 func (*Presave) ProtoMessage() {}
 
 func (x *Presave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +965,7 @@ func (x *Presave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presave.ProtoReflect.Descriptor instead.
 func (*Presave) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Presave) GetPlan() *gangpb.CheckpointPlan {
@@ -941,7 +993,7 @@ type Precopy struct {
 
 func (x *Precopy) Reset() {
 	*x = Precopy{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1005,7 @@ func (x *Precopy) String() string {
 func (*Precopy) ProtoMessage() {}
 
 func (x *Precopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1018,7 @@ func (x *Precopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precopy.ProtoReflect.Descriptor instead.
 func (*Precopy) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Precopy) GetIsUrgent() bool {
@@ -991,7 +1043,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1055,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1068,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Probe) GetSourceAddress() string {
@@ -1061,7 +1113,7 @@ type MemoryChange struct {
 
 func (x *MemoryChange) Reset() {
 	*x = MemoryChange{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1125,7 @@ func (x *MemoryChange) String() string {
 func (*MemoryChange) ProtoMessage() {}
 
 func (x *MemoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1138,7 @@ func (x *MemoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoryChange.ProtoReflect.Descriptor instead.
 func (*MemoryChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemoryChange) GetRank() uint32 {
@@ -1125,7 +1177,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1189,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1202,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Scan) GetRanks() []uint32 {
@@ -1192,7 +1244,7 @@ type Receive struct {
 
 func (x *Receive) Reset() {
 	*x = Receive{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1256,7 @@ func (x *Receive) String() string {
 func (*Receive) ProtoMessage() {}
 
 func (x *Receive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1269,7 @@ func (x *Receive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receive.ProtoReflect.Descriptor instead.
 func (*Receive) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Receive) GetJob() *gangpb.Job {
@@ -1275,7 +1327,7 @@ type WorkAtRisk struct {
 
 func (x *WorkAtRisk) Reset() {
 	*x = WorkAtRisk{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1339,7 @@ func (x *WorkAtRisk) String() string {
 func (*WorkAtRisk) ProtoMessage() {}
 
 func (x *WorkAtRisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1352,7 @@ func (x *WorkAtRisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkAtRisk.ProtoReflect.Descriptor instead.
 func (*WorkAtRisk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WorkAtRisk) GetSinceSavedCut() *durationpb.Duration {
@@ -1334,7 +1386,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1398,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1411,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Place) GetJob() *gangpb.Job {
@@ -1380,7 +1432,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1444,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1457,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Stop) GetGracePeriod() *durationpb.Duration {
@@ -1427,7 +1479,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1491,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1504,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Signal) GetSignal() int32 {
@@ -1481,7 +1533,7 @@ type Throttle struct {
 
 func (x *Throttle) Reset() {
 	*x = Throttle{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1545,7 @@ func (x *Throttle) String() string {
 func (*Throttle) ProtoMessage() {}
 
 func (x *Throttle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1558,7 @@ func (x *Throttle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttle.ProtoReflect.Descriptor instead.
 func (*Throttle) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Throttle) GetDuration() *durationpb.Duration {
@@ -1534,7 +1586,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1598,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1611,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pause) GetIsPaused() bool {
@@ -1579,7 +1631,7 @@ type Repin struct {
 
 func (x *Repin) Reset() {
 	*x = Repin{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1643,7 @@ func (x *Repin) String() string {
 func (*Repin) ProtoMessage() {}
 
 func (x *Repin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1656,7 @@ func (x *Repin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repin.ProtoReflect.Descriptor instead.
 func (*Repin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Repin) GetRanks() []uint32 {
@@ -1625,7 +1677,7 @@ type RepinnedRank struct {
 
 func (x *RepinnedRank) Reset() {
 	*x = RepinnedRank{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1689,7 @@ func (x *RepinnedRank) String() string {
 func (*RepinnedRank) ProtoMessage() {}
 
 func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1702,7 @@ func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepinnedRank.ProtoReflect.Descriptor instead.
 func (*RepinnedRank) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepinnedRank) GetRank() uint32 {
@@ -1715,7 +1767,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1779,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1792,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetFailure() *Failure {
@@ -1888,7 +1940,7 @@ type RankImage struct {
 
 func (x *RankImage) Reset() {
 	*x = RankImage{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1952,7 @@ func (x *RankImage) String() string {
 func (*RankImage) ProtoMessage() {}
 
 func (x *RankImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1965,7 @@ func (x *RankImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankImage.ProtoReflect.Descriptor instead.
 func (*RankImage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RankImage) GetRank() uint32 {
@@ -1948,7 +2000,7 @@ type MovingVolume struct {
 
 func (x *MovingVolume) Reset() {
 	*x = MovingVolume{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2012,7 @@ func (x *MovingVolume) String() string {
 func (*MovingVolume) ProtoMessage() {}
 
 func (x *MovingVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2025,7 @@ func (x *MovingVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovingVolume.ProtoReflect.Descriptor instead.
 func (*MovingVolume) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MovingVolume) GetReference() []byte {
@@ -2001,7 +2053,7 @@ type VolumeCopies struct {
 
 func (x *VolumeCopies) Reset() {
 	*x = VolumeCopies{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2065,7 @@ func (x *VolumeCopies) String() string {
 func (*VolumeCopies) ProtoMessage() {}
 
 func (x *VolumeCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2078,7 @@ func (x *VolumeCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeCopies.ProtoReflect.Descriptor instead.
 func (*VolumeCopies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VolumeCopies) GetReference() []byte {
@@ -2065,7 +2117,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2129,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2142,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Failure) GetKind() FailureKind {
@@ -2172,7 +2224,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2236,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2249,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Report) GetSamples() []*stragglerpb.RankSample {
@@ -2282,7 +2334,7 @@ type RankExit struct {
 
 func (x *RankExit) Reset() {
 	*x = RankExit{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2346,7 @@ func (x *RankExit) String() string {
 func (*RankExit) ProtoMessage() {}
 
 func (x *RankExit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2359,7 @@ func (x *RankExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankExit.ProtoReflect.Descriptor instead.
 func (*RankExit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RankExit) GetRank() uint32 {
@@ -2369,7 +2421,7 @@ type HostFileList struct {
 
 func (x *HostFileList) Reset() {
 	*x = HostFileList{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2433,7 @@ func (x *HostFileList) String() string {
 func (*HostFileList) ProtoMessage() {}
 
 func (x *HostFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2446,7 @@ func (x *HostFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
 func (*HostFileList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HostFileList) GetDigests() [][]byte {
@@ -2421,7 +2473,7 @@ type ReadHostFileRequest struct {
 
 func (x *ReadHostFileRequest) Reset() {
 	*x = ReadHostFileRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2485,7 @@ func (x *ReadHostFileRequest) String() string {
 func (*ReadHostFileRequest) ProtoMessage() {}
 
 func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2498,7 @@ func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
@@ -2473,7 +2525,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2537,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2550,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -2526,7 +2578,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2590,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2603,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -2585,7 +2637,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2649,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2662,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -2638,7 +2690,7 @@ type HostFileList_DataSet struct {
 
 func (x *HostFileList_DataSet) Reset() {
 	*x = HostFileList_DataSet{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2702,7 @@ func (x *HostFileList_DataSet) String() string {
 func (*HostFileList_DataSet) ProtoMessage() {}
 
 func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2715,7 @@ func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList_DataSet.ProtoReflect.Descriptor instead.
 func (*HostFileList_DataSet) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *HostFileList_DataSet) GetDigest() []byte {
@@ -2684,7 +2736,10 @@ var File_internal_protocol_workerpb_worker_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a!internal/protocol/pmipb/pmi.proto\x1a-internal/protocol/stragglerpb/straggler.proto\x1a'internal/protocol/vnetpb/endpoint.proto\"\xaa\t\n" +
+	"'internal/protocol/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a!internal/protocol/pmipb/pmi.proto\x1a-internal/protocol/stragglerpb/straggler.proto\x1a'internal/protocol/vnetpb/endpoint.proto\x1a'internal/protocol/vnetpb/outbound.proto\"w\n" +
+	"\x12CallGatewayRequest\x12)\n" +
+	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x126\n" +
+	"\arequest\x18\x02 \x01(\v2\x1c.gang.vnet.v1.GatewayRequestR\arequest\"\xaa\t\n" +
 	"\aCommand\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12'\n" +
@@ -2877,11 +2932,12 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\aExecute\x12\x17.gang.worker.v1.Command\x1a\x16.gang.worker.v1.Result\x12:\n" +
 	"\x05Watch\x12\x17.gang.v1.JobIncarnation\x1a\x16.gang.worker.v1.Report0\x01\x12F\n" +
 	"\rListHostFiles\x12\x17.gang.v1.JobIncarnation\x1a\x1c.gang.worker.v1.HostFileList\x12E\n" +
-	"\fReadHostFile\x12#.gang.worker.v1.ReadHostFileRequest\x1a\x0e.gang.v1.Chunk0\x012\xd7\x01\n" +
+	"\fReadHostFile\x12#.gang.worker.v1.ReadHostFileRequest\x1a\x0e.gang.v1.Chunk0\x012\xa9\x02\n" +
 	"\x06Shared\x12G\n" +
 	"\aBarrier\x12\x1e.gang.worker.v1.BarrierRequest\x1a\x1c.gang.pmi.v1.BarrierResponse\x12E\n" +
 	"\tAppendLog\x12 .gang.worker.v1.AppendLogRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
-	"\tReadStdin\x12 .gang.worker.v1.ReadStdinRequest\x1a\x0e.gang.v1.ChunkB@Z7github.com/gang-cluster/gang/internal/protocol/workerpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\tReadStdin\x12 .gang.worker.v1.ReadStdinRequest\x1a\x0e.gang.v1.Chunk\x12P\n" +
+	"\vCallGateway\x12\".gang.worker.v1.CallGatewayRequest\x1a\x1d.gang.vnet.v1.GatewayResponseB@Z7github.com/gang-cluster/gang/internal/protocol/workerpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_protocol_workerpb_worker_proto_rawDescOnce sync.Once
@@ -2896,156 +2952,163 @@ func file_internal_protocol_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
-	(*Command)(nil),                 // 1: gang.worker.v1.Command
-	(*OpenShared)(nil),              // 2: gang.worker.v1.OpenShared
-	(*Prepare)(nil),                 // 3: gang.worker.v1.Prepare
-	(*Start)(nil),                   // 4: gang.worker.v1.Start
-	(*Freeze)(nil),                  // 5: gang.worker.v1.Freeze
-	(*Capture)(nil),                 // 6: gang.worker.v1.Capture
-	(*Resume)(nil),                  // 7: gang.worker.v1.Resume
-	(*Save)(nil),                    // 8: gang.worker.v1.Save
-	(*Finish)(nil),                  // 9: gang.worker.v1.Finish
-	(*Presave)(nil),                 // 10: gang.worker.v1.Presave
-	(*Precopy)(nil),                 // 11: gang.worker.v1.Precopy
-	(*Probe)(nil),                   // 12: gang.worker.v1.Probe
-	(*MemoryChange)(nil),            // 13: gang.worker.v1.MemoryChange
-	(*Scan)(nil),                    // 14: gang.worker.v1.Scan
-	(*Receive)(nil),                 // 15: gang.worker.v1.Receive
-	(*WorkAtRisk)(nil),              // 16: gang.worker.v1.WorkAtRisk
-	(*Place)(nil),                   // 17: gang.worker.v1.Place
-	(*Stop)(nil),                    // 18: gang.worker.v1.Stop
-	(*Signal)(nil),                  // 19: gang.worker.v1.Signal
-	(*Throttle)(nil),                // 20: gang.worker.v1.Throttle
-	(*Pause)(nil),                   // 21: gang.worker.v1.Pause
-	(*Repin)(nil),                   // 22: gang.worker.v1.Repin
-	(*RepinnedRank)(nil),            // 23: gang.worker.v1.RepinnedRank
-	(*Result)(nil),                  // 24: gang.worker.v1.Result
-	(*RankImage)(nil),               // 25: gang.worker.v1.RankImage
-	(*MovingVolume)(nil),            // 26: gang.worker.v1.MovingVolume
-	(*VolumeCopies)(nil),            // 27: gang.worker.v1.VolumeCopies
-	(*Failure)(nil),                 // 28: gang.worker.v1.Failure
-	(*Report)(nil),                  // 29: gang.worker.v1.Report
-	(*RankExit)(nil),                // 30: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 31: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 32: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 33: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 34: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 35: gang.worker.v1.ReadStdinRequest
-	nil,                             // 36: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 37: gang.worker.v1.Result.PidsEntry
-	(*HostFileList_DataSet)(nil),    // 38: gang.worker.v1.HostFileList.DataSet
-	(*gangpb.JobIncarnation)(nil),   // 39: gang.v1.JobIncarnation
-	(*gangpb.Job)(nil),              // 40: gang.v1.Job
-	(*gangpb.JobSignal)(nil),        // 41: gang.v1.JobSignal
-	(*gangpb.CheckpointPlan)(nil),   // 42: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 43: google.protobuf.Duration
-	(*stragglerpb.Restraint)(nil),   // 44: gang.straggler.v1.Restraint
-	(*vnetpb.StreamCounters)(nil),   // 45: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 46: gang.v1.SavedImage
-	(*gangpb.PrepareTimes)(nil),     // 47: gang.v1.PrepareTimes
-	(*gangpb.Cause)(nil),            // 48: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 49: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 50: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 51: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 52: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 53: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 54: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 55: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 56: google.protobuf.Empty
+	(*CallGatewayRequest)(nil),      // 1: gang.worker.v1.CallGatewayRequest
+	(*Command)(nil),                 // 2: gang.worker.v1.Command
+	(*OpenShared)(nil),              // 3: gang.worker.v1.OpenShared
+	(*Prepare)(nil),                 // 4: gang.worker.v1.Prepare
+	(*Start)(nil),                   // 5: gang.worker.v1.Start
+	(*Freeze)(nil),                  // 6: gang.worker.v1.Freeze
+	(*Capture)(nil),                 // 7: gang.worker.v1.Capture
+	(*Resume)(nil),                  // 8: gang.worker.v1.Resume
+	(*Save)(nil),                    // 9: gang.worker.v1.Save
+	(*Finish)(nil),                  // 10: gang.worker.v1.Finish
+	(*Presave)(nil),                 // 11: gang.worker.v1.Presave
+	(*Precopy)(nil),                 // 12: gang.worker.v1.Precopy
+	(*Probe)(nil),                   // 13: gang.worker.v1.Probe
+	(*MemoryChange)(nil),            // 14: gang.worker.v1.MemoryChange
+	(*Scan)(nil),                    // 15: gang.worker.v1.Scan
+	(*Receive)(nil),                 // 16: gang.worker.v1.Receive
+	(*WorkAtRisk)(nil),              // 17: gang.worker.v1.WorkAtRisk
+	(*Place)(nil),                   // 18: gang.worker.v1.Place
+	(*Stop)(nil),                    // 19: gang.worker.v1.Stop
+	(*Signal)(nil),                  // 20: gang.worker.v1.Signal
+	(*Throttle)(nil),                // 21: gang.worker.v1.Throttle
+	(*Pause)(nil),                   // 22: gang.worker.v1.Pause
+	(*Repin)(nil),                   // 23: gang.worker.v1.Repin
+	(*RepinnedRank)(nil),            // 24: gang.worker.v1.RepinnedRank
+	(*Result)(nil),                  // 25: gang.worker.v1.Result
+	(*RankImage)(nil),               // 26: gang.worker.v1.RankImage
+	(*MovingVolume)(nil),            // 27: gang.worker.v1.MovingVolume
+	(*VolumeCopies)(nil),            // 28: gang.worker.v1.VolumeCopies
+	(*Failure)(nil),                 // 29: gang.worker.v1.Failure
+	(*Report)(nil),                  // 30: gang.worker.v1.Report
+	(*RankExit)(nil),                // 31: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 32: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 33: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 34: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 35: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 36: gang.worker.v1.ReadStdinRequest
+	nil,                             // 37: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 38: gang.worker.v1.Result.PidsEntry
+	(*HostFileList_DataSet)(nil),    // 39: gang.worker.v1.HostFileList.DataSet
+	(*gangpb.JobIncarnation)(nil),   // 40: gang.v1.JobIncarnation
+	(*vnetpb.GatewayRequest)(nil),   // 41: gang.vnet.v1.GatewayRequest
+	(*gangpb.Job)(nil),              // 42: gang.v1.Job
+	(*gangpb.JobSignal)(nil),        // 43: gang.v1.JobSignal
+	(*gangpb.CheckpointPlan)(nil),   // 44: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 45: google.protobuf.Duration
+	(*stragglerpb.Restraint)(nil),   // 46: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 47: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 48: gang.v1.SavedImage
+	(*gangpb.PrepareTimes)(nil),     // 49: gang.v1.PrepareTimes
+	(*gangpb.Cause)(nil),            // 50: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 51: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 52: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 53: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 54: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 55: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 56: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 57: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 58: google.protobuf.Empty
+	(*vnetpb.GatewayResponse)(nil),  // 59: gang.vnet.v1.GatewayResponse
 }
 var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
-	39, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
-	2,  // 1: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
-	3,  // 2: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
-	4,  // 3: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
-	5,  // 4: gang.worker.v1.Command.freeze:type_name -> gang.worker.v1.Freeze
-	6,  // 5: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
-	8,  // 6: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
-	9,  // 7: gang.worker.v1.Command.finish:type_name -> gang.worker.v1.Finish
-	11, // 8: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
-	15, // 9: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
-	17, // 10: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
-	18, // 11: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
-	19, // 12: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
-	20, // 13: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
-	22, // 14: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
-	7,  // 15: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
-	14, // 16: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
-	12, // 17: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
-	10, // 18: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
-	21, // 19: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
-	40, // 20: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	40, // 21: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	41, // 22: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
-	42, // 23: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	43, // 24: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	36, // 25: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	42, // 26: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
-	43, // 27: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	43, // 28: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	40, // 29: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	25, // 30: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	16, // 31: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	43, // 32: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	43, // 33: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	40, // 34: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	43, // 35: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	41, // 36: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	43, // 37: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	44, // 38: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
-	28, // 39: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	37, // 40: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	45, // 41: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	25, // 42: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	46, // 43: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	46, // 44: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	46, // 45: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	46, // 46: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
-	28, // 47: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
-	23, // 48: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	16, // 49: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	13, // 50: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	47, // 51: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	46, // 52: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	26, // 53: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
-	27, // 54: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
-	0,  // 55: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	48, // 56: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	49, // 57: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	50, // 58: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	30, // 59: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	43, // 60: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	28, // 61: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	51, // 62: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	38, // 63: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
-	39, // 64: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	39, // 65: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	52, // 66: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	39, // 67: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	53, // 68: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	39, // 69: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 70: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	39, // 71: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	39, // 72: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	32, // 73: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	33, // 74: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	34, // 75: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	35, // 76: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	24, // 77: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	29, // 78: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	31, // 79: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	54, // 80: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	55, // 81: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	56, // 82: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	54, // 83: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	77, // [77:84] is the sub-list for method output_type
-	70, // [70:77] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	40, // 0: gang.worker.v1.CallGatewayRequest.job:type_name -> gang.v1.JobIncarnation
+	41, // 1: gang.worker.v1.CallGatewayRequest.request:type_name -> gang.vnet.v1.GatewayRequest
+	40, // 2: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	3,  // 3: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
+	4,  // 4: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
+	5,  // 5: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
+	6,  // 6: gang.worker.v1.Command.freeze:type_name -> gang.worker.v1.Freeze
+	7,  // 7: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
+	9,  // 8: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
+	10, // 9: gang.worker.v1.Command.finish:type_name -> gang.worker.v1.Finish
+	12, // 10: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
+	16, // 11: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
+	18, // 12: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
+	19, // 13: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
+	20, // 14: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
+	21, // 15: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
+	23, // 16: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
+	8,  // 17: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
+	15, // 18: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
+	13, // 19: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
+	11, // 20: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
+	22, // 21: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
+	42, // 22: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	42, // 23: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	43, // 24: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
+	44, // 25: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	45, // 26: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	37, // 27: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	44, // 28: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	45, // 29: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	45, // 30: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	42, // 31: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	26, // 32: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	17, // 33: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	45, // 34: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	45, // 35: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	42, // 36: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	45, // 37: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	43, // 38: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	45, // 39: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	46, // 40: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	29, // 41: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	38, // 42: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	47, // 43: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	26, // 44: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	48, // 45: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	48, // 46: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	48, // 47: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	48, // 48: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	29, // 49: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
+	24, // 50: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	17, // 51: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	14, // 52: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	49, // 53: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	48, // 54: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	27, // 55: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	28, // 56: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	0,  // 57: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	50, // 58: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	51, // 59: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	52, // 60: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	31, // 61: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	45, // 62: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	29, // 63: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	53, // 64: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	39, // 65: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
+	40, // 66: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	40, // 67: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	54, // 68: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	40, // 69: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	55, // 70: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	40, // 71: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	2,  // 72: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	40, // 73: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	40, // 74: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	33, // 75: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	34, // 76: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	35, // 77: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	36, // 78: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	1,  // 79: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
+	25, // 80: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	30, // 81: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	32, // 82: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	56, // 83: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	57, // 84: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	58, // 85: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	56, // 86: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	59, // 87: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
+	80, // [80:88] is the sub-list for method output_type
+	72, // [72:80] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }
@@ -3053,7 +3116,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 	if File_internal_protocol_workerpb_worker_proto != nil {
 		return
 	}
-	file_internal_protocol_workerpb_worker_proto_msgTypes[0].OneofWrappers = []any{
+	file_internal_protocol_workerpb_worker_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_OpenShared)(nil),
 		(*Command_Prepare)(nil),
 		(*Command_Start)(nil),
@@ -3080,7 +3143,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_workerpb_worker_proto_rawDesc), len(file_internal_protocol_workerpb_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

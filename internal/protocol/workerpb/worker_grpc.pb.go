@@ -10,6 +10,7 @@ import (
 	context "context"
 	gangpb "github.com/gang-cluster/gang/api/gangpb"
 	pmipb "github.com/gang-cluster/gang/internal/protocol/pmipb"
+	vnetpb "github.com/gang-cluster/gang/internal/protocol/vnetpb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -255,9 +256,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Shared_Barrier_FullMethodName   = "/gang.worker.v1.Shared/Barrier"
-	Shared_AppendLog_FullMethodName = "/gang.worker.v1.Shared/AppendLog"
-	Shared_ReadStdin_FullMethodName = "/gang.worker.v1.Shared/ReadStdin"
+	Shared_Barrier_FullMethodName     = "/gang.worker.v1.Shared/Barrier"
+	Shared_AppendLog_FullMethodName   = "/gang.worker.v1.Shared/AppendLog"
+	Shared_ReadStdin_FullMethodName   = "/gang.worker.v1.Shared/ReadStdin"
+	Shared_CallGateway_FullMethodName = "/gang.worker.v1.Shared/CallGateway"
 )
 
 // SharedClient is the client API for Shared service.
@@ -271,6 +273,7 @@ type SharedClient interface {
 	AppendLog(ctx context.Context, in *AppendLogRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ReadStdin waits for data. An empty chunk is the end of the input.
 	ReadStdin(ctx context.Context, in *ReadStdinRequest, opts ...grpc.CallOption) (*gangpb.Chunk, error)
+	CallGateway(ctx context.Context, in *CallGatewayRequest, opts ...grpc.CallOption) (*vnetpb.GatewayResponse, error)
 }
 
 type sharedClient struct {
@@ -311,6 +314,16 @@ func (c *sharedClient) ReadStdin(ctx context.Context, in *ReadStdinRequest, opts
 	return out, nil
 }
 
+func (c *sharedClient) CallGateway(ctx context.Context, in *CallGatewayRequest, opts ...grpc.CallOption) (*vnetpb.GatewayResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(vnetpb.GatewayResponse)
+	err := c.cc.Invoke(ctx, Shared_CallGateway_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SharedServer is the server API for Shared service.
 // All implementations must embed UnimplementedSharedServer
 // for forward compatibility.
@@ -322,6 +335,7 @@ type SharedServer interface {
 	AppendLog(context.Context, *AppendLogRequest) (*emptypb.Empty, error)
 	// ReadStdin waits for data. An empty chunk is the end of the input.
 	ReadStdin(context.Context, *ReadStdinRequest) (*gangpb.Chunk, error)
+	CallGateway(context.Context, *CallGatewayRequest) (*vnetpb.GatewayResponse, error)
 	mustEmbedUnimplementedSharedServer()
 }
 
@@ -340,6 +354,9 @@ func (UnimplementedSharedServer) AppendLog(context.Context, *AppendLogRequest) (
 }
 func (UnimplementedSharedServer) ReadStdin(context.Context, *ReadStdinRequest) (*gangpb.Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadStdin not implemented")
+}
+func (UnimplementedSharedServer) CallGateway(context.Context, *CallGatewayRequest) (*vnetpb.GatewayResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CallGateway not implemented")
 }
 func (UnimplementedSharedServer) mustEmbedUnimplementedSharedServer() {}
 func (UnimplementedSharedServer) testEmbeddedByValue()                {}
@@ -416,6 +433,24 @@ func _Shared_ReadStdin_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shared_CallGateway_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CallGatewayRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SharedServer).CallGateway(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Shared_CallGateway_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SharedServer).CallGateway(ctx, req.(*CallGatewayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Shared_ServiceDesc is the grpc.ServiceDesc for Shared service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -434,6 +469,10 @@ var Shared_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadStdin",
 			Handler:    _Shared_ReadStdin_Handler,
+		},
+		{
+			MethodName: "CallGateway",
+			Handler:    _Shared_CallGateway_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -32,6 +32,9 @@ func (e *Endpoint) Capture(ctx context.Context) (*vnetpb.Endpoint, []*vnetpb.Str
 	if err == nil {
 		state.NativeSockets, err = captureNativeSockets(foreignFiles)
 	}
+	if err == nil && c.scope.includesRank(e.rank) {
+		state.OutboundConnections, err = e.outbound.capture(c.files)
+	}
 	// This comes last, because a reset can look like a closed peer to the steps above.
 	if checkError := e.job.checkStreams(ctx); checkError != nil {
 		err = checkError
@@ -67,7 +70,7 @@ func (e *Endpoint) listForeignFilesLocked(c *cut) []ExternalFile {
 	}
 	var files []ExternalFile
 	for fileID, file := range c.files {
-		if e.streamsByFile[fileID] == nil && e.listeners[fileID] == nil {
+		if e.streamsByFile[fileID] == nil && e.listeners[fileID] == nil && !e.outbound.hasRelay(fileID) {
 			files = append(files, file)
 		}
 	}

@@ -22,6 +22,7 @@ type Endpoint struct {
 	otherSyscallCount atomic.Uint64
 	delegates         map[int]func(DelegatedCall)
 	interfaceSocket   *socket // See getInterfaceSocket.
+	outbound          *Outbound
 	resolveSocket     func(name string) uint64
 
 	// peekMu serializes the use of the sockets' queues, which involves temporary options.
@@ -106,6 +107,7 @@ func (j *Job) newEndpoint(rank int) *Endpoint {
 	e := &Endpoint{
 		job:                 j,
 		rank:                rank,
+		outbound:            NewOutbound(j.config.Outbound, GetRankAddress(rank)),
 		streams:             map[streamEnd]*stream{},
 		streamsByFile:       map[uint64]*stream{},
 		streamsByConnection: map[connectionEnd]*stream{},
@@ -134,6 +136,9 @@ func (e *Endpoint) SetGuestPID(pid int) {
 	e.guestPID = pid
 }
 
+// GetOutbound returns the rank's connections to the outside.
+func (e *Endpoint) GetOutbound() *Outbound { return e.outbound }
+
 // BeginFreeze makes blocked accept calls react at once to the freezer's interrupt. A set-up in
 // progress completes before its thread stops, and connections to a frozen rank still complete.
 // Calls nest, because a hold can begin during the brief freeze of a pre-copy.
@@ -141,6 +146,7 @@ func (e *Endpoint) BeginFreeze() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.freezeCount++
+	e.outbound.setFrozen(true)
 	e.broadcastChangeLocked()
 }
 
@@ -152,6 +158,7 @@ func (e *Endpoint) EndFreeze() {
 	if e.freezeCount = max(e.freezeCount-1, 0); e.freezeCount > 0 {
 		return
 	}
+	e.outbound.setFrozen(false)
 	e.cut = nil
 	if e.reconnection != nil && !e.reconnection.isRestore {
 		e.reconnection = nil
@@ -211,6 +218,7 @@ func (e *Endpoint) removeStreamLocked(s *stream) {
 // Close releases the endpoint. It affects no socket that a guest holds, and no other endpoint of the
 // same rank.
 func (e *Endpoint) Close() {
+	e.outbound.Close()
 	e.job.mu.Lock()
 	if e.job.endpoints[e.rank] == e {
 		delete(e.job.endpoints, e.rank)

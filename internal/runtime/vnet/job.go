@@ -32,6 +32,7 @@ type JobConfig struct {
 	OnStreamFailure func(error)
 	// FailureTimeout bounds the wait for the answer to a probe.
 	FailureTimeout *liveness.Timeout
+	Outbound       OutboundConfig
 }
 
 // Job is the virtual network of one incarnation, as seen from one host.

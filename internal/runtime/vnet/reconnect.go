@@ -15,9 +15,10 @@ import (
 // reconnection replaces the sockets of captured streams. The initiator of each stream requests the new
 // connection. The two ends swap their inbound bytes, and each writes the other's into its socket.
 type reconnection struct {
-	streams       []*vnetpb.Stream
-	nativeSockets []*vnetpb.NativeSocket
-	isRestore     bool
+	streams             []*vnetpb.Stream
+	nativeSockets       []*vnetpb.NativeSocket
+	outboundConnections []*vnetpb.OutboundConnection
+	isRestore           bool
 	// admitted receives one result for each entry of awaited.
 	admitted chan error
 
@@ -244,7 +245,11 @@ func (e *Endpoint) replaceNativeSockets(r *reconnection) error {
 		}
 		e.storeReplacementLocked(r, saved.FileId, kernelSocket)
 	}
-	return nil
+	sockets, err := e.outbound.restore(e.guestPID, r.outboundConnections)
+	for oldFileID, kernelSocket := range sockets {
+		e.storeReplacementLocked(r, oldFileID, kernelSocket)
+	}
+	return err
 }
 
 func (e *Endpoint) takeReplacements(r *reconnection) (map[uint64]*os.File, error) {

@@ -31,6 +31,7 @@ func (e *Endpoint) restore(state *vnetpb.Endpoint) error {
 	defer e.mu.Unlock()
 	e.connectCount, e.bindCount, e.reconnection = state.ConnectCount, state.BindCount, newReconnection(state.Streams)
 	e.reconnection.isRestore, e.reconnection.nativeSockets, e.isReconnecting = true, state.NativeSockets, true
+	e.reconnection.outboundConnections = state.OutboundConnections
 	for _, saved := range state.Streams {
 		s := decodeStream(saved)
 		if s.peerRank >= rankCount {

@@ -220,6 +220,9 @@ func (e *Endpoint) executeOnListener(call socketCall, l *listener) (int, error) 
 
 // executeOnNativeSocket handles a socket that the guest created itself.
 func (e *Endpoint) executeOnNativeSocket(call socketCall, family int) error {
+	if err := e.outbound.executeCall(call); !errors.Is(err, errRunNatively) {
+		return err
+	}
 	isInetStream := (family == unix.AF_INET || family == unix.AF_INET6) && getIntOption(call.descriptor, unix.SO_TYPE) == unix.SOCK_STREAM
 	switch {
 	case !isInetStream && call.number == unix.SYS_CONNECT:

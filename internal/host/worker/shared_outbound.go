@@ -1,0 +1,33 @@
+package worker
+
+import (
+	"context"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/runtime/gateway"
+)
+
+func (j *job) openGateway(description *gangpb.Job) *gateway.Gateway {
+	return gateway.New(j.ctx, gateway.Config{Destinations: description.ListOutboundDestinations(), WaitUntilMember: j.config.WaitUntilMember})
+}
+
+// CallGateway implements workerpb.SharedServer.
+func (h *Host) CallGateway(ctx context.Context, request *workerpb.CallGatewayRequest) (*vnetpb.GatewayResponse, error) {
+	_, shared, err := h.getShared(request.Job)
+	if err != nil {
+		return nil, err
+	}
+	return shared.gateway.Execute(ctx, request.Request)
+}
+
+// ExitWithholder is a Rank that may have work left after its exit, of which the coordinator must not learn yet.
+type ExitWithholder interface {
+	WithholdsExit(exit *workerpb.RankExit) bool
+}
+
+func (m *member) withholdsExit(exit *workerpb.RankExit) bool {
+	withholder, ok := m.Rank.(ExitWithholder)
+	return ok && withholder.WithholdsExit(exit)
+}

@@ -1,0 +1,129 @@
+// Package outbound checks, through the gang command, the connections of jobs to a server outside them.
+package outbound
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
+)
+
+func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
+
+// server answers the commands of testdata/client.py.
+type server struct {
+	address, port string
+	released      chan struct{}
+	// results receives how each connection with the command "echo" or "last" has ended.
+	results chan string
+}
+
+func startServer(t *testing.T) *server {
+	listener := testcluster.Must(net.Listen("tcp4", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	s := &server{address: listener.Addr().String(), released: make(chan struct{}, 1), results: make(chan string, 16)}
+	_, s.port, _ = net.SplitHostPort(s.address)
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go s.serve(conn.(*net.TCPConn))
+		}
+	}()
+	return s
+}
+
+func (s *server) serve(conn *net.TCPConn) {
+	defer conn.Close()
+	reader := bufio.NewReader(conn)
+	switch command, _ := reader.ReadString('\n'); command {
+	case "echo\n":
+		_, err := io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{reader})
+		s.results <- fmt.Sprint("echo, reset: ", err != nil)
+	case "last\n":
+		byteCount, err := io.Copy(io.Discard, reader)
+		s.results <- fmt.Sprint("last, ", byteCount, " bytes, reset: ", err != nil)
+	case "end\n":
+		fmt.Fprint(conn, "whole")
+	case "reset\n":
+		fmt.Fprint(conn, "part")
+		_, _ = reader.ReadByte()
+		_ = conn.SetLinger(0)
+	case "hold\n":
+		_, _ = io.Copy(io.Discard, reader)
+		fmt.Fprint(conn, "early")
+		<-s.released
+		fmt.Fprint(conn, " late")
+	case "release\n":
+		s.released <- struct{}{}
+	}
+}
+
+func (s *server) expectResult(t *testing.T, expected string) {
+	t.Helper()
+	if result := <-s.results; result != expected {
+		t.Errorf("the server saw %q, expected %q", result, expected)
+	}
+}
+
+func TestConnections(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skipf("python3 is not installed: %v", err)
+	}
+	common := startServer(t)
+	cluster := testcluster.New(t, testcluster.Options{HostCount: 3, ExtraArguments: []string{"--outbound-networks", common.address}})
+	t.Run("SurviveAMoveAndAreResetByACrash", func(t *testing.T) { checkMoveAndCrash(t, cluster) })
+	for _, command := range []string{"run", "batch"} {
+		t.Run(command+"/ReachOnlyWhatIsAllowed", func(t *testing.T) {
+			own, other := startServer(t), startServer(t)
+			const script = `for port; do (exec 3<>/dev/tcp/127.0.0.1/$port && echo end >&3 && cat <&3 && echo) 2>/dev/null || echo refused; done
+				{ echo last; head -c 5000000 /dev/zero; } >/dev/tcp/127.0.0.1/$1`
+			job := testcluster.Must(cluster.Start(t.Context(), t.TempDir(), command, "--connect", own.address, "--", "bash", "-c", script, "script", own.port, common.port, other.port))(t)
+			if result := job.Wait(); result.ExitCode != 0 || result.Stdout != "whole\nwhole\nrefused\n" {
+				t.Fatalf("got %+v, expected answers from the first two servers only", result)
+			}
+			own.expectResult(t, "last, 5000000 bytes, reset: false")
+		})
+	}
+}
+
+func checkMoveAndCrash(t *testing.T, cluster *testcluster.Cluster) {
+	ctx, s, gateDirectory := t.Context(), startServer(t), t.TempDir()
+	client := testcluster.Must(filepath.Abs("testdata/client.py"))(t)
+	job := testcluster.Must(cluster.Start(ctx, t.TempDir(), "run", "--name", "client", "--mitigation", "off", "--connect", s.address,
+		"--mount", gateDirectory, "--", "python3", client, s.port, gateDirectory))(t)
+	runCommand := func(arguments ...string) { testcluster.Must(cluster.Run(ctx, arguments...))(t) }
+	openGate := func(name string) {
+		testcluster.MustSucceed(t, os.WriteFile(filepath.Join(gateDirectory, name), nil, 0o644))
+	}
+
+	testcluster.MustSucceed(t, job.WaitForStdout(ctx, "waiting for moved"))
+	runCommand("migrate", "client", "0")
+	runCommand("checkpoint", "client")
+	runCommand("migrate", "client", "0")
+	openGate("moved")
+	testcluster.MustSucceed(t, job.WaitForStdout(ctx, "waiting for restarted"))
+	s.expectResult(t, "echo, reset: false")
+
+	runCommand("checkpoint", "client")
+	status := testcluster.Must(cluster.GetStatus(ctx, "client"))(t)
+	testcluster.MustSucceed(t, cluster.KillNode(ctx, status.Ranks[0].Host))
+	testcluster.Must(cluster.WaitForRestart(ctx, "client", status.Incarnation))(t)
+	testcluster.MustSucceed(t, cluster.Revive(ctx))
+	s.expectResult(t, "echo, reset: true")
+	openGate("restarted")
+
+	expected := strings.Join([]string{
+		"waiting for moved", "full: True end", "ended: b'whole' end", "reset: b'part' reset", "half-closed: b'early late' end", "idle: b'ping' True",
+		"waiting for restarted", "after the restart: b'' reset", "",
+	}, "\n")
+	if result := job.Wait(); result.ExitCode != 0 || result.Stdout != expected {
+		t.Fatalf("got %+v, expected the output %q", result, expected)
+	}
+	s.expectResult(t, "last, 8388608 bytes, reset: false")
+}
