@@ -54,6 +54,7 @@ type jobView struct {
 	Ranks       []rankView         `json:"ranks"`
 	Checkpoint  *checkpointView    `json:"checkpoint"`
 	Kind        string             `json:"kind"`
+	Number      uint64             `json:"number"`
 	Owner       string             `json:"owner"`
 	RankCount   int                `json:"rank_count"`
 	RanksPerVM  int                `json:"ranks_per_vm"`
@@ -124,6 +125,7 @@ type progressView struct {
 func newJobView(job *gangpb.Job) jobView {
 	v := jobView{
 		ID:          job.GetId(),
+		Number:      job.GetNumber(),
 		Name:        job.GetSpec().GetName(),
 		State:       formatState(job),
 		Incarnation: job.GetIncarnation(),
@@ -216,6 +218,7 @@ func formatState(job *gangpb.Job) string {
 func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 	fields := newTable(output)
 	fields.addField("Job", v.ID)
+	fields.addField("Number", strconv.FormatUint(v.Number, 10))
 	fields.addField("Owner", v.Owner)
 	fields.addField("State", v.State)
 	fields.addField("Reason", v.formatReason())
@@ -329,6 +332,9 @@ func addSpecFields(fields table, spec *gangpb.JobSpec) {
 	fields.addField("Name", spec.GetName())
 	for _, program := range spec.GetPrograms() {
 		words := append([]string{program.GetPath()}, program.GetArguments()[min(1, len(program.GetArguments())):]...)
+		if spec.GetSlurm() != nil {
+			words = []string{cmp.Or(spec.GetSlurm().GetCommand(), "sbatch")}
+		}
 		description := fmt.Sprintf("%d x %s", program.GetRankCount(), shellquote.Join(words...))
 		if directory := program.GetWorkingDirectory(); directory != "" {
 			description += " (in " + shellquote.Join(directory) + ")"
@@ -354,6 +360,14 @@ func addSpecFields(fields table, spec *gangpb.JobSpec) {
 	}
 	if spec.GetStallTimeout() != nil {
 		fields.addField("Stall timeout", spec.GetStallTimeout().AsDuration().String())
+	}
+	fields.addField("Published", shellquote.Join(spec.GetPublishedPaths()...))
+	fields.addField("Logs", shellquote.Join(spec.GetPublishedLogs()...))
+	if spec.GetBeginTime() != nil {
+		fields.addField("Begin time", spec.GetBeginTime().AsTime().Local().Format(time.DateTime))
+	}
+	if spec.GetDeadline() != nil {
+		fields.addField("Deadline", spec.GetDeadline().AsTime().Local().Format(time.DateTime))
 	}
 	if spec.GetPriority() != 0 {
 		fields.addField("Priority", strconv.Itoa(int(spec.GetPriority())))
@@ -394,14 +408,14 @@ func fetchJobs(ctx context.Context, cluster *client.Client, request *gangpb.List
 func (jobs jobListView) writeText(output io.Writer, hasHeader bool) error {
 	rows := newTable(output)
 	if hasHeader {
-		rows.addRow("ID", "NAME", "OWNER", "KIND", "STATE", "RANKS", "ELAPSED", "CHECKPOINT", "REASON")
+		rows.addRow("ID", "NAME", "OWNER", "KIND", "STATE", "RANKS", "ELAPSED", "CHECKPOINT", "NUMBER", "REASON")
 	}
 	for _, v := range jobs {
 		checkpoint := ""
 		if v.Checkpoint != nil {
 			checkpoint = strconv.FormatUint(v.Checkpoint.ID, 10)
 		}
-		rows.addRow(v.ID, v.Name, v.Owner, v.Kind, v.State, strconv.Itoa(v.RankCount), v.formatElapsed(), checkpoint, v.formatReason())
+		rows.addRow(v.ID, v.Name, v.Owner, v.Kind, v.State, strconv.Itoa(v.RankCount), v.formatElapsed(), checkpoint, strconv.FormatUint(v.Number, 10), v.formatReason())
 	}
 	return rows.flush()
 }

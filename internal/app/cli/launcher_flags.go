@@ -10,8 +10,8 @@ import (
 
 // slurmCommands lists, by command, the names for which an unknown command suggests it.
 var slurmCommands = map[string][]string{
-	"run": {"srun", "mpirun", "mpiexec"}, "submit": {"sbatch"}, "jobs": {"squeue", "queue", "sacct", "ps", "list"},
-	"hosts": {"sinfo", "nodes"}, "cancel": {"scancel", "kill", "stop"}, "status": {"scontrol", "show"},
+	"run": {"srun", "mpirun", "mpiexec"}, "sbatch": {"qsub", "bsub"}, "jobs": {"queue", "ps", "list"},
+	"hosts": {"nodes"}, "cancel": {"kill", "stop"}, "status": {"show"},
 }
 
 // equivalentFlags maps flags of srun and mpirun, without dashes, to those with the same meaning.

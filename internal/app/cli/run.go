@@ -66,6 +66,9 @@ func (a *application) newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := checkNoDirectives(spec); err != nil {
+				return usageError{err}
+			}
 			if options.completeInput, err = openCompleteInput(a.stdin, !options.detach && !options.dryRun); err != nil {
 				return err
 			}

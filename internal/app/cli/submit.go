@@ -137,7 +137,9 @@ func checkJointAdmission(ctx context.Context, cluster *client.Client, jobs []fil
 
 func readFileJobs(path string) ([]fileJob, error) {
 	entries, err := config.ReadJobFile(path)
-	if err != nil {
+	if err != nil && hasDirectives(path) {
+		return nil, fmt.Errorf("%s is a script with #SBATCH lines, not a YAML file; submit it with `gang sbatch %[1]s`", path)
+	} else if err != nil {
 		return nil, err
 	}
 	submitter, err := jobspec.GetCurrentSubmitter()

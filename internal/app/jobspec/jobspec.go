@@ -110,11 +110,12 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 	spec.Roots = s.listRoots(job.WrittenPaths)
 	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
 	spec.Priority, spec.StackLimitBytes, spec.CoreLimitBytes, spec.Umask = job.Priority, s.StackLimitBytes, s.CoreLimitBytes, s.Umask
-	for _, reference := range job.After {
-		spec.After = append(spec.After, &gangpb.Dependency{Job: strings.TrimSpace(reference)})
-	}
+	addStartConditions(spec, job)
 	if warning := job.WarningSignal; warning.Signal != 0 {
 		spec.WarningSignal = &gangpb.WarningSignal{Number: int32(warning.Signal), LeadTime: durationpb.New(time.Duration(warning.LeadTime))}
+		if warning.IsForScript {
+			spec.WarningSignal.Target = gangpb.SignalTarget_SIGNAL_TARGET_SCRIPT
+		}
 	}
 	if job.StallTimeout > 0 {
 		spec.StallTimeout = durationpb.New(time.Duration(job.StallTimeout))
@@ -147,7 +148,7 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 	}
 	for _, program := range job.Programs {
 		directory := cmp.Or(program.WorkingDirectory, job.WorkingDirectory)
-		if resolver.baseDirectories[0], err = resolveProgramDirectory(inputDirectory, directory, len(job.After) > 0); err != nil {
+		if resolver.baseDirectories[0], err = resolveProgramDirectory(inputDirectory, directory, len(spec.GetAfter()) > 0); err != nil {
 			return err
 		}
 		resolver.addUsed(resolver.baseDirectories[0])
@@ -155,7 +156,7 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 		if err != nil && program.Command[0] == "gang" && s.Executable != "" {
 			path, err = resolver.resolveProgram(s.Executable)
 		}
-		if inherited, isMissingInput := resolver.findInheritedProgram(program.Command[0]); isMissingInput && len(job.After) > 0 {
+		if inherited, isMissingInput := resolver.findInheritedProgram(program.Command[0]); isMissingInput && len(spec.GetAfter()) > 0 {
 			path, err = inherited, nil
 		}
 		if err != nil {

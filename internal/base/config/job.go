@@ -55,6 +55,9 @@ type Job struct {
 	RunsOnce bool
 	// After has the names or IDs of the jobs and ensembles that must succeed first.
 	After []string
+	// AfterAny is After for those that must only have ended.
+	AfterAny            []string
+	BeginTime, Deadline Time
 	// WorkingDirectory applies to the programs that have none of their own. A relative one starts at InputDirectory.
 	WorkingDirectory string
 	// WrittenPaths has the directories and files that the job may change besides its input directory.
@@ -96,6 +99,9 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&j.WrittenPaths, "write", nil, "upload this `path` too, and write the job's changes back to it (repeatable)")
 	flags.StringSliceVar(&j.After, "after", nil, "start once this `job` or ensemble has succeeded, with its output laid over the input (repeatable)")
 	flags.StringSliceVar(&j.OutboundDestinations, "connect", nil, "let the job connect to this `address`[/BITS][:PORT] outside it; for administrators (repeatable)")
+	flags.StringSliceVar(&j.AfterAny, "after-any", nil, "like --after, but start however this `job` or ensemble has ended (repeatable)")
+	flags.Var(&j.BeginTime, "begin", "do not start before this time, such as 22:00, 2027-01-31T22:00 or now+1h")
+	flags.Var(&j.Deadline, "deadline", "record the event deadline_at_risk as soon as the job is likely to end after this time")
 	flags.StringArrayVar(&j.Mounts, "mount", nil, "host `path` that every host must have, visible even in /tmp or ~/.ssh (repeatable)")
 	flags.VarP(&j.TimeLimit, "time-limit", "t", "end the job after this much running time")
 	flags.Var(NewDecimalValue(&j.Priority), "priority", "jobs with higher values start first, and preempt your MPI jobs with lower ones; other users' only if an administrator allows it")

@@ -28,24 +28,26 @@ func ParseSignal(text string) (syscall.Signal, error) {
 }
 
 // WarningSignal is a signal before the time limit, written SIGNAL[@TIME]. As in Slurm, a TIME without a
-// unit is in seconds. Slurm's prefixes B: and R: are accepted: there is no batch shell apart from the
-// ranks, and no reservation. The zero value is no signal.
+// unit is in seconds. Slurm's prefix B: selects the script of a job that runs once, and R: has no
+// effect. The zero value is no signal.
 type WarningSignal struct {
-	Signal   syscall.Signal
-	LeadTime Duration
+	Signal      syscall.Signal
+	LeadTime    Duration
+	IsForScript bool
 }
 
 // Set implements pflag.Value.
 func (w *WarningSignal) Set(text string) error {
 	name, leadTime, hasLeadTime := strings.Cut(text, "@")
+	isForScript := false
 	if prefix, rest, hasPrefix := strings.Cut(name, ":"); hasPrefix && strings.Trim(strings.TrimSpace(prefix), "BRbr") == "" {
-		name = rest
+		name, isForScript = rest, strings.ContainsAny(prefix, "Bb")
 	}
 	signal, err := ParseSignal(strings.TrimSpace(name))
 	if err != nil {
 		return err
 	}
-	parsed := WarningSignal{Signal: signal, LeadTime: Duration(defaultLeadTime)}
+	parsed := WarningSignal{Signal: signal, LeadTime: Duration(defaultLeadTime), IsForScript: isForScript}
 	if leadTime = strings.TrimSpace(leadTime); hasLeadTime {
 		if _, err := strconv.ParseUint(leadTime, 10, 64); err == nil {
 			leadTime += "s"
@@ -65,6 +67,9 @@ func (w *WarningSignal) String() string {
 	name := strings.TrimPrefix(unix.SignalName(w.Signal), "SIG")
 	if name == "" {
 		name = strconv.Itoa(int(w.Signal))
+	}
+	if w.IsForScript {
+		name = "B:" + name
 	}
 	return name + "@" + time.Duration(w.LeadTime).String()
 }

@@ -8,11 +8,11 @@ import (
 
 func TestWarningSignalForms(t *testing.T) {
 	for text, expected := range map[string]WarningSignal{
-		"USR1@5m":       {syscall.SIGUSR1, Duration(5 * time.Minute)},
-		"SIGUSR2@300":   {syscall.SIGUSR2, Duration(5 * time.Minute)},
-		"B:usr1@90":     {syscall.SIGUSR1, Duration(90 * time.Second)},
-		"RB:15":         {syscall.SIGTERM, Duration(time.Minute)},
-		"USR1@00:10:00": {syscall.SIGUSR1, Duration(10 * time.Minute)},
+		"USR1@5m":       {syscall.SIGUSR1, Duration(5 * time.Minute), false},
+		"SIGUSR2@300":   {syscall.SIGUSR2, Duration(5 * time.Minute), false},
+		"B:usr1@90":     {syscall.SIGUSR1, Duration(90 * time.Second), true},
+		"RB:15":         {syscall.SIGTERM, Duration(time.Minute), true},
+		"USR1@00:10:00": {syscall.SIGUSR1, Duration(10 * time.Minute), false},
 	} {
 		var actual WarningSignal
 		if err := actual.Set(text); err != nil || actual != expected {
@@ -28,7 +28,7 @@ func TestWarningSignalForms(t *testing.T) {
 
 func TestJobFileHasAWarningSignal(t *testing.T) {
 	jobs, err := parseJobs([]byte("jobs:\n  - command: ./ocean\n    signal: B:USR1@5m\n"))
-	if expected := (WarningSignal{syscall.SIGUSR1, Duration(5 * time.Minute)}); err != nil || jobs[0].WarningSignal != expected {
+	if expected := (WarningSignal{syscall.SIGUSR1, Duration(5 * time.Minute), true}); err != nil || jobs[0].WarningSignal != expected {
 		t.Errorf("jobs are %v with error %v, expected one with signal %v", jobs, err, expected)
 	}
 }

@@ -179,7 +179,7 @@ func (s *clusterService) SignalJob(ctx context.Context, message *gangpb.SignalJo
 			operation: leader.OperationSignal,
 			// Only a batch job's signal is left to send.
 			check: func(core *leader.Core) (bool, error) {
-				return core.SignalJob(r.caller, &gangpb.SignalJobRequest{Job: r.id, Signal: message.GetSignal(), RequestId: message.GetRequestId()})
+				return core.SignalJob(r.caller, &gangpb.SignalJobRequest{Job: r.id, Signal: message.GetSignal(), RequestId: message.GetRequestId(), Target: message.GetTarget()})
 			},
 			send: func(ctx context.Context, agent gangpb.AgentClient, job *gangpb.JobIncarnation) (*emptypb.Empty, error) {
 				return agent.Signal(ctx, &gangpb.SignalRequest{Job: job, Signal: message.GetSignal()})

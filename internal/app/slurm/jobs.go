@@ -1,0 +1,203 @@
+package slurm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/user"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+var errInvalidJobID = errors.New("Invalid job id specified") //nolint:staticcheck // Clients match Slurm's text.
+
+// jobState is a state of a job in Slurm.
+type jobState struct{ name, code string }
+
+var (
+	statePending     = jobState{"PENDING", "PD"}
+	stateRunning     = jobState{"RUNNING", "R"}
+	stateSuspended   = jobState{"SUSPENDED", "S"}
+	stateCompleting  = jobState{"COMPLETING", "CG"}
+	stateCompleted   = jobState{"COMPLETED", "CD"}
+	stateCanceled    = jobState{"CANCELLED", "CA"}
+	stateFailed      = jobState{"FAILED", "F"}
+	stateTimeout     = jobState{"TIMEOUT", "TO"}
+	stateOutOfMemory = jobState{"OUT_OF_MEMORY", "OOM"}
+
+	// jobStates also has the states that no job of gang has, because filters may name them.
+	jobStates = []jobState{
+		statePending, stateRunning, stateSuspended, stateCompleting, stateCompleted, stateCanceled, stateFailed, stateTimeout, stateOutOfMemory,
+		{"BOOT_FAIL", "BF"}, {"CONFIGURING", "CF"}, {"DEADLINE", "DL"}, {"NODE_FAIL", "NF"}, {"PREEMPTED", "PR"}, {"REQUEUED", "RQ"},
+		{"REQUEUE_FED", "RF"}, {"REQUEUE_HOLD", "RH"}, {"RESIZING", "RS"}, {"RESV_DEL_HOLD", "RD"}, {"REVOKED", "RV"}, {"SIGNALING", "SI"},
+		{"SPECIAL_EXIT", "SE"}, {"STAGE_OUT", "SO"}, {"STOPPED", "ST"},
+	}
+)
+
+// getJobState shows a recovery as RUNNING and a preemption as PENDING, because clients give a job up at NODE_FAIL or PREEMPTED.
+// A job reaches a final state only once its files are written.
+func getJobState(job *gangpb.JobSummary) jobState {
+	switch state := job.GetState(); {
+	case job.GetIsCompleting():
+		return stateCompleting
+	case state == gangpb.JobState_JOB_STATE_STARTING || state == gangpb.JobState_JOB_STATE_RUNNING || state == gangpb.JobState_JOB_STATE_RECOVERING:
+		return stateRunning
+	case job.GetWaitCause() == gangpb.WaitCause_WAIT_CAUSE_SUSPENDED && job.GetStartTime() != 0:
+		return stateSuspended
+	case !state.IsFinal():
+		return statePending
+	case state == gangpb.JobState_JOB_STATE_CANCELED:
+		return stateCanceled
+	case state == gangpb.JobState_JOB_STATE_SUCCEEDED && !job.GetHasUnwrittenOutput():
+		return stateCompleted
+	case job.GetCause() == gangpb.CauseTimeLimit:
+		return stateTimeout
+	case job.GetCause() == gangpb.CauseMemoryLimit:
+		return stateOutOfMemory
+	}
+	return stateFailed
+}
+
+func hasEnded(job *gangpb.JobSummary) bool { return job.GetState().IsFinal() && !job.GetIsCompleting() }
+
+// parseStates returns nil for no items and for "all".
+func parseStates(items []string) (states []jobState, err error) {
+	for _, item := range items {
+		index := slices.IndexFunc(jobStates, func(state jobState) bool {
+			return strings.EqualFold(item, state.name) || strings.EqualFold(item, state.code)
+		})
+		if strings.EqualFold(item, "all") {
+			return nil, nil
+		} else if index < 0 {
+			return nil, fmt.Errorf("%q is not a job state such as PENDING or PD", item)
+		}
+		states = append(states, jobStates[index])
+	}
+	return states, nil
+}
+
+var waitReasons = map[gangpb.WaitCause]string{
+	gangpb.WaitCause_WAIT_CAUSE_RESOURCES: "Resources", gangpb.WaitCause_WAIT_CAUSE_DEPENDENCY: "Dependency", gangpb.WaitCause_WAIT_CAUSE_BEGIN_TIME: "BeginTime",
+	gangpb.WaitCause_WAIT_CAUSE_ARRAY_LIMIT: "JobArrayTaskLimit", gangpb.WaitCause_WAIT_CAUSE_SUSPENDED: "JobHeldUser",
+}
+
+// getReasonCode returns one word, because clients split lines at spaces. `scontrol show job` has the sentence.
+func getReasonCode(job *gangpb.JobSummary) string {
+	switch state := getJobState(job); {
+	case state == statePending:
+		return cmp.Or(waitReasons[job.GetWaitCause()], "None")
+	case state == stateTimeout:
+		return "TimeLimit"
+	case state == stateOutOfMemory:
+		return "OutOfMemory"
+	case job.GetCause() == gangpb.CauseDependencyFailed:
+		return "DependencyNeverSatisfied"
+	case state != stateFailed:
+		return "None"
+	case job.GetCause() == gangpb.CauseRankFailed:
+		return "NonZeroExitCode"
+	}
+	return "SystemFailure"
+}
+
+// formatExitCode returns CODE:SIGNAL. As from a shell, the code of a script that a signal ended is 128 plus the signal.
+func formatExitCode(job *gangpb.JobSummary) string {
+	switch getJobState(job) {
+	case stateFailed:
+		return fmt.Sprintf("%d:0", max(job.GetExitCode(), 1))
+	case stateOutOfMemory:
+		return "0:125"
+	case stateCanceled, stateTimeout:
+		if job.GetStartTime() != 0 {
+			return "0:15"
+		}
+	}
+	return "0:0"
+}
+
+// formatJobID returns NUMBER, or ARRAY_INDEX.
+func formatJobID(job *gangpb.JobSummary) string {
+	if array := job.GetSlurm().GetArray(); array != nil {
+		return formatNumber(array.GetJobNumber()) + "_" + formatNumber(array.GetIndex())
+	}
+	return formatNumber(job.GetNumber())
+}
+
+func formatNumber[T int | int32 | int64 | uint32 | uint64](number T) string {
+	return strconv.FormatInt(int64(number), 10)
+}
+
+func getPartition(job *gangpb.JobSummary) string {
+	return cmp.Or(job.GetSlurm().GetPartition(), defaultPartition)
+}
+
+// fetchJobs returns the jobs that some reference selects, or all if there is none.
+func fetchJobs(ctx context.Context, cluster Cluster, references []jobReference, isActiveOnly bool) ([]*gangpb.JobSummary, error) {
+	request, byNumber := &gangpb.ListJobSummariesRequest{ActiveOnly: isActiveOnly}, map[uint64][]jobReference{}
+	for _, reference := range references {
+		request.Numbers, byNumber[reference.number] = append(request.Numbers, reference.number), append(byNumber[reference.number], reference)
+	}
+	response, err := cluster.ListJobSummaries(ctx, request)
+	return slices.DeleteFunc(response.GetJobs(), func(job *gangpb.JobSummary) bool {
+		matches := func(reference jobReference) bool { return reference.matches(job) }
+		return len(references) > 0 && !slices.ContainsFunc(byNumber[job.GetNumber()], matches) &&
+			!slices.ContainsFunc(byNumber[job.GetSlurm().GetArray().GetJobNumber()], matches)
+	}), err
+}
+
+func (r jobReference) selectJobs(jobs []*gangpb.JobSummary) []*gangpb.JobSummary {
+	return slices.DeleteFunc(slices.Clone(jobs), func(job *gangpb.JobSummary) bool { return !r.matches(job) })
+}
+
+// getUserName returns the login name with this ID on this machine, or else fallback.
+func (s *Session) getUserName(uid uint32, fallback string) string {
+	name, isCached := s.userNames[uid]
+	if !isCached {
+		if account, err := user.LookupId(formatNumber(uid)); err == nil {
+			name = account.Username
+		}
+		if s.userNames == nil {
+			s.userNames = map[uint32]string{}
+		}
+		s.userNames[uid] = name
+	}
+	return cmp.Or(name, fallback)
+}
+
+func (s *Session) getOwnUserName() string {
+	name, _ := s.getVariable("USER")
+	return s.getUserName(uint32(os.Getuid()), cmp.Or(name, formatNumber(os.Getuid())))
+}
+
+func (s *Session) getOwnerName(job *gangpb.JobSummary) string {
+	return s.getUserName(job.GetOwner().GetUid(), job.GetOwner().GetName())
+}
+
+// filterJobs keeps the jobs that match the options account, me, name, nodelist, partition and user of line.
+func (s *Session) filterJobs(jobs []*gangpb.JobSummary, line commandLine, cluster Cluster) ([]*gangpb.JobSummary, error) {
+	hosts, err := expandHostLists(line.listValues("nodelist"))
+	accounts, names, partitions, users := line.listItems("account"), line.listItems("name"), line.listItems("partition"), line.listItems("user")
+	isOwnOnly, ownName := line.has("me"), cluster.GetUserName()
+	matches := func(allowed []string, values ...string) bool {
+		return len(allowed) == 0 || slices.ContainsFunc(values, func(value string) bool { return slices.Contains(allowed, value) })
+	}
+	// The caller's login name selects the jobs of its credentials, even if those are for another user ID.
+	if slices.Contains(users, s.getOwnUserName()) {
+		users = append(users, ownName)
+	}
+	return slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool {
+		owner := job.GetOwner()
+		return isOwnOnly && owner.GetName() != ownName || !matches(users, s.getOwnerName(job), owner.GetName(), formatNumber(owner.GetUid())) ||
+			!matches(accounts, job.GetSlurm().GetAccount()) || !matches(names, job.GetName()) ||
+			!matches(partitions, strings.Split(getPartition(job), ",")...) || !matches(hosts, job.GetHosts()...)
+	}), err
+}
+
+func filterStates(jobs []*gangpb.JobSummary, states []jobState, getState func(*gangpb.JobSummary) jobState) []*gangpb.JobSummary {
+	return slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool { return states != nil && !slices.Contains(states, getState(job)) })
+}

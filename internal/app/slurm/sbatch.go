@@ -1,0 +1,243 @@
+package slurm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/kballard/go-shellquote"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+const (
+	// maxScriptBytes is Slurm's default.
+	maxScriptBytes = 4 << 20
+	// maxConcurrentCallCount bounds the submissions or cancellations in progress.
+	maxConcurrentCallCount = 16
+)
+
+var sbatchCommand = &Command{
+	Name: "sbatch", Summary: "Submit a job script", operands: "[SCRIPT [ARGUMENT...]]",
+	options: sbatchOptions, variables: sbatchVariables, endsAtOperand: true, run: (*Session).runSbatch,
+}
+
+func (s *Session) runSbatch(ctx context.Context, line commandLine) error {
+	script, err := s.readScript(line)
+	if err != nil {
+		return err
+	}
+	request, err := s.parseRequest(line, script)
+	if err != nil {
+		return err
+	}
+	common, err := s.buildSpec(ctx, request, script)
+	if err != nil {
+		return err
+	}
+	cluster, err := s.Connect()
+	if err != nil {
+		return err
+	}
+	batch := &batchSubmission{Session: s, cluster: cluster, request: request, script: script, common: common}
+	jobs, err := batch.submitJobs(ctx)
+	switch {
+	case err != nil:
+		return fmt.Errorf("Batch job submission failed: %w", err) //nolint:staticcheck // Clients match Slurm's text.
+	case request.has("test-only"):
+		_, err = fmt.Fprintln(s.Stderr, "sbatch: the job is valid, and fits the cluster")
+		return err
+	case request.has("parsable"):
+		_, err = fmt.Fprintln(s.Stdout, jobs[0].GetNumber())
+	case !request.has("quiet"):
+		_, err = fmt.Fprintln(s.Stdout, "Submitted batch job", jobs[0].GetNumber())
+	}
+	if err != nil || !request.has("wait") {
+		return err
+	}
+	return waitForJobs(ctx, cluster, jobs)
+}
+
+func (s *Session) readScript(line commandLine) (script batchScript, err error) {
+	input := s.Stdin
+	switch {
+	case slices.Contains(line.operands[:min(len(line.operands), 1)], ":"):
+		return script, errHeterogeneous
+	case line.has("wrap") && len(line.operands) > 0:
+		return script, fmt.Errorf("--wrap takes no script, but %s follows", shellquote.Join(line.operands...))
+	case line.has("wrap"):
+		return batchScript{text: "#!/bin/sh\n" + line.getValue("wrap") + "\n", defaultName: "wrap"}, nil
+	case len(line.operands) == 0:
+		script.defaultName = "sbatch"
+	default:
+		script = batchScript{path: s.findScript(line.operands[0]), defaultName: filepath.Base(line.operands[0]), arguments: line.operands[1:]}
+		// A socket, which some clients pass, cannot be opened again.
+		if script.path != os.Stdin.Name() {
+			file, err := os.Open(script.path)
+			if err != nil {
+				return script, err
+			}
+			defer file.Close()
+			input = file
+		}
+	}
+	contents, err := io.ReadAll(io.LimitReader(input, maxScriptBytes+1))
+	if err != nil {
+		return script, err
+	}
+	if len(contents) > maxScriptBytes {
+		return script, fmt.Errorf("the script has more than %d bytes", maxScriptBytes)
+	}
+	script.text = string(contents)
+	return script, checkScript(script.text)
+}
+
+// findScript tries the current directory, and then PATH.
+func (s *Session) findScript(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	path := s.Submitter.WorkingDirectory + "/" + strings.TrimPrefix(name, "./")
+	if _, err := os.Stat(path); err != nil && !strings.Contains(name, "/") {
+		if found, err := exec.LookPath(name); err == nil {
+			return found
+		}
+	}
+	return path
+}
+
+// parseRequest lets line, which includes the SBATCH_ variables, override the script's directives.
+func (s *Session) parseRequest(line commandLine, script batchScript) (*batchRequest, error) {
+	directives, err := parseDirectives(sbatchOptions, script.text)
+	if err != nil {
+		return nil, err
+	}
+	line = line.prepend(directives)
+	if hasHeaderLine(script.text, "#PBS") && !HasDirectives(script.text) && !line.has("ignore-pbs") {
+		return nil, errors.New("#PBS directives are not supported; add #SBATCH lines, or pass the options with --ignore-pbs")
+	}
+	return newBatchRequest(line, s.Now)
+}
+
+// batchSubmission creates the jobs of one call of sbatch.
+type batchSubmission struct {
+	*Session
+	cluster Cluster
+	request *batchRequest
+	script  batchScript
+	common  *gangpb.JobSpec
+	// earlierJobs has the jobs that each of request.dependencies selects.
+	earlierJobs [][]*gangpb.JobSummary
+}
+
+// submitJobs returns the job, or the tasks of an array in order. After an error none remains, if the cluster can be reached.
+func (b *batchSubmission) submitJobs(ctx context.Context) ([]*gangpb.Job, error) {
+	if err := b.resolveDependencies(ctx); err != nil {
+		return nil, err
+	}
+	array := b.request.array
+	if len(array.indexes) == 0 {
+		job, err := b.submitJob(ctx, b.buildTaskSpec(nil))
+		return []*gangpb.Job{job}, err
+	}
+	jobs := make([]*gangpb.Job, len(array.indexes))
+	buildSpec := func(position int) *gangpb.JobSpec {
+		return b.buildTaskSpec(&gangpb.ArrayTask{JobNumber: jobs[0].GetNumber(), Index: array.indexes[position], MaxRunningCount: array.maxRunningCount})
+	}
+	var err error
+	if jobs[0], err = b.submitJob(ctx, buildSpec(0)); err != nil || b.request.has("test-only") {
+		return jobs[:1], err
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	// Tasks start in the order of their creation, which matters most to an array with a low limit.
+	group.SetLimit(int(min(maxConcurrentCallCount, cmp.Or(array.maxRunningCount, maxConcurrentCallCount))))
+	for position := 1; position < len(jobs) && groupCtx.Err() == nil; position++ {
+		spec := buildSpec(position)
+		group.Go(func() (err error) {
+			jobs[position], err = b.submitJob(groupCtx, spec)
+			return err
+		})
+	}
+	if err = errors.Join(group.Wait(), ctx.Err()); err != nil {
+		for _, job := range slices.Backward(jobs) {
+			if job == nil {
+				continue
+			}
+			if _, killErr := b.cluster.KillJob(context.WithoutCancel(ctx), &gangpb.JobRequest{Job: job.GetId()}); killErr != nil {
+				return nil, fmt.Errorf("%w; some tasks remain, which `scancel %d` cancels", err, jobs[0].GetNumber())
+			}
+		}
+	}
+	return jobs, err
+}
+
+func (b *batchSubmission) resolveDependencies(ctx context.Context) error {
+	var references []jobReference
+	for _, entry := range b.request.dependencies {
+		references = append(references, entry.reference)
+	}
+	if len(references) == 0 {
+		return nil
+	}
+	jobs, err := fetchJobs(ctx, b.cluster, references, false)
+	if err != nil {
+		return err
+	}
+	for _, entry := range b.request.dependencies {
+		selected := entry.reference.selectJobs(jobs)
+		if len(selected) == 0 {
+			return fmt.Errorf("Job dependency problem: job %s does not exist", entry.reference.text) //nolint:staticcheck // Clients match Slurm's text.
+		}
+		if len(selected) > 1 && entry.condition == gangpb.DependencyCondition_DEPENDENCY_CONDITION_FAILED {
+			return fmt.Errorf("afternotok on the array %s is not supported; use afterany, and test the tasks with sacct", entry.reference.text)
+		}
+		b.earlierJobs = append(b.earlierJobs, selected)
+	}
+	return nil
+}
+
+func (b *batchSubmission) buildTaskSpec(task *gangpb.ArrayTask) *gangpb.JobSpec {
+	spec := b.completeSpec(b.common, b.request, b.script, task)
+	for index, entry := range b.request.dependencies {
+		for _, earlier := range b.earlierJobs[index] {
+			if other := earlier.GetSlurm().GetArray(); !entry.isCorresponding || task == nil || other == nil || other.GetIndex() == task.GetIndex() {
+				spec.After = append(spec.After, &gangpb.Dependency{Job: earlier.GetId(), Condition: entry.condition, IsOrderOnly: true})
+			}
+		}
+	}
+	return spec
+}
+
+func (b *batchSubmission) submitJob(ctx context.Context, spec *gangpb.JobSpec) (*gangpb.Job, error) {
+	return b.cluster.SubmitJob(ctx, spec, client.SubmitOptions{
+		Stdin: io.NewSectionReader(strings.NewReader(b.script.text), 0, int64(len(b.script.text))), IsUnattended: true, DryRun: b.request.has("test-only"),
+	})
+}
+
+// waitForJobs returns the highest exit code of the jobs, once their files are written.
+func waitForJobs(ctx context.Context, cluster Cluster, jobs []*gangpb.Job) error {
+	var highest ExitCode
+	for _, job := range jobs {
+		job, err := cluster.FollowJob(ctx, job.GetId(), nil)
+		if err == nil {
+			job, err = cluster.WaitForDelivery(ctx, job)
+		}
+		if err != nil {
+			return err
+		}
+		if job.GetHasUnfetchedOutput() {
+			return fmt.Errorf("the output of job %d is not written; see `gang status %[1]d`", job.GetNumber())
+		}
+		highest = max(highest, ExitCode(job.GetExitCode()))
+	}
+	return highest
+}

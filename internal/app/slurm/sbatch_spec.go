@@ -1,0 +1,226 @@
+package slurm
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/pathname"
+)
+
+// scriptLauncher is the program of a job of sbatch. Its standard input is the script. Its arguments are the open mode, the paths
+// of the three streams, and the script's arguments. The logs are ordinary files of the job, so they roll back with it.
+//
+// It runs in `bash -p`, which reads no start-up file and, unlike dash, passes exported functions such as `module` on.
+const scriptLauncher = `set -e
+directory=$(command -p mktemp -d /tmp/slurm-job.XXXXXX)
+command -p cat >"$directory/slurm_script"
+command -p chmod 700 "$directory/slurm_script"
+for log in "$3" "$4"; do
+	[ -d "${log%/*}/" ] || command -p mkdir -p "${log%/*}"
+	[ "$1" = a ] || : >"$log"
+done
+exec >>"$3"
+if [ "$4" = "$3" ]; then exec 2>&1; else exec 2>>"$4"; fi
+exec <"$2" "$directory/slurm_script" "${@:5}"`
+
+// loginTimeout bounds the user's login scripts.
+const loginTimeout = 30 * time.Second
+
+// batchScript is a script as it was when sbatch read it.
+type batchScript struct {
+	text string
+	// path is "" for standard input and --wrap.
+	path, defaultName string
+	arguments         []string
+}
+
+// buildSpec returns what all tasks of the request share. completeSpec adds the rest.
+func (s *Session) buildSpec(ctx context.Context, r *batchRequest, script batchScript) (*gangpb.JobSpec, error) {
+	submitter, job := s.Submitter, *r.job
+	var err error
+	if submitter.Environment, job.Environment, err = s.selectEnvironment(ctx, r.getValue("export")); err != nil {
+		return nil, fmt.Errorf("--export: %w", err)
+	}
+	job.Name = cmp.Or(r.getValue("job-name"), script.defaultName)
+	job.InputDirectory = cmp.Or(r.getValue("chdir"), ".")
+	job.OutputDirectory, job.Programs = job.InputDirectory, []config.Program{{Command: []string{"/bin/bash"}}}
+	slurm := &gangpb.SlurmJob{
+		Partition: r.getValue("partition"), Account: r.getValue("account"), Comment: r.getValue("comment"),
+		Command: script.path, IsSingleton: r.isSingleton, IsHeld: r.has("hold"),
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.variables)) {
+		job.Environment = append(job.Environment, name+"="+r.variables[name])
+	}
+	job.Environment = append(job.Environment, s.listJobVariables(r, job.Name, slurm)...)
+	spec, err := submitter.BuildMPISpec(&job)
+	if err != nil {
+		return nil, err
+	}
+	spec.Slurm, spec.ForwardStdin, spec.PublishedPaths = slurm, true, []string{"/"}
+	spec.OutputDirectory, spec.HasLiveWorkingDirectory = spec.GetWorkingDirectory(), true
+	for _, root := range spec.GetRoots() {
+		root.HasLiveBase = true
+	}
+	if warning := spec.GetWarningSignal(); warning != nil && warning.GetTarget() == gangpb.SignalTarget_SIGNAL_TARGET_ALL {
+		warning.Target = gangpb.SignalTarget_SIGNAL_TARGET_STEPS
+	}
+	return spec, nil
+}
+
+func (s *Session) listJobVariables(r *batchRequest, jobName string, slurm *gangpb.SlurmJob) []string {
+	hostName, _ := os.Hostname() // The variable is only informative.
+	variables := []string{
+		"SLURM_JOB_NAME=" + jobName, "SLURM_SUBMIT_DIR=" + s.Submitter.WorkingDirectory, "SLURM_SUBMIT_HOST=" + hostName,
+		"SLURM_JOB_PARTITION=" + cmp.Or(slurm.GetPartition(), defaultPartition), "SLURM_CLUSTER_NAME=" + clusterName,
+		"SLURM_JOB_USER=" + s.getOwnUserName(), fmt.Sprint("SLURM_JOB_UID=", os.Getuid()),
+	}
+	if account := slurm.GetAccount(); account != "" {
+		variables = append(variables, "SLURM_JOB_ACCOUNT="+account)
+	}
+	if indexes := r.array.indexes; len(indexes) > 0 {
+		variables = append(variables, fmt.Sprint("SLURM_ARRAY_TASK_COUNT=", len(indexes)), fmt.Sprint("SLURM_ARRAY_TASK_STEP=", r.array.step),
+			fmt.Sprint("SLURM_ARRAY_TASK_MIN=", indexes[0]), fmt.Sprint("SLURM_ARRAY_TASK_MAX=", indexes[len(indexes)-1]))
+	}
+	return variables
+}
+
+// completeSpec returns the spec of one task, or of the only job if array is nil.
+func (s *Session) completeSpec(common *gangpb.JobSpec, r *batchRequest, script batchScript, array *gangpb.ArrayTask) *gangpb.JobSpec {
+	spec := proto.CloneOf(common)
+	values, defaultOutput := patternValues{jobName: spec.GetName(), userName: s.getOwnUserName(), arrayIndex: noArrayIndex}, "slurm-%j.out"
+	if array != nil {
+		spec.Slurm.Array, values.arrayIndex, defaultOutput = array, array.GetIndex(), "slurm-%A_%a.out"
+		spec.Environment = append(spec.Environment, fmt.Sprint("SLURM_ARRAY_TASK_ID=", array.GetIndex()))
+	}
+	resolve := func(pattern string) string {
+		if strings.EqualFold(pattern, "none") {
+			return os.DevNull
+		}
+		if pattern = expandFilename(pattern, values); !filepath.IsAbs(pattern) {
+			pattern = escapePercent(spec.GetWorkingDirectory()) + "/" + pattern
+		}
+		return pattern
+	}
+	output := cmp.Or(r.getValue("output"), defaultOutput)
+	logs := []string{resolve(output), resolve(cmp.Or(r.getValue("error"), output))}
+	for index, log := range logs {
+		if log != os.DevNull {
+			logs[index] = addLog(spec, log)
+		}
+	}
+	program := spec.GetPrograms()[0]
+	program.Arguments = []string{"bash", "-p", "-c", escapePercent(scriptLauncher), "sbatch", cmp.Or(r.variables["SLURM_OPEN_MODE"], "t"), resolve(cmp.Or(r.getValue("input"), os.DevNull))}
+	program.Arguments = append(program.Arguments, logs...)
+	for _, argument := range script.arguments {
+		program.Arguments = append(program.Arguments, escapePercent(argument))
+	}
+	return spec
+}
+
+// addLog makes the log with this absolute pattern a published file of some root, and returns its pattern without symbolic links.
+func addLog(spec *gangpb.JobSpec, pattern string) string {
+	directory, rest := "/", pattern
+	// A directory whose name has a job's number does not exist yet.
+	for end := strings.LastIndex(pattern, "/"); end > 0; end = strings.LastIndex(pattern[:end], "/") {
+		name := gangpb.ExpandJobNumbers(pattern[:end], 0, 0)
+		if resolved, err := filepath.EvalSymlinks(name); err == nil && escapePercent(name) == pattern[:end] {
+			directory, rest = resolved, pattern[end:]
+			break
+		}
+	}
+	pattern = filepath.Join(escapePercent(directory), rest)
+	if !slices.Contains(spec.GetPublishedLogs(), pattern) {
+		spec.PublishedLogs = append(spec.PublishedLogs, pattern)
+	}
+	isInRoot := slices.ContainsFunc(spec.GetRoots(), func(root *gangpb.Root) bool { return pathname.IsWithin(directory, root.GetPath()) })
+	if !isInRoot && !pathname.IsWithin(directory, spec.GetWorkingDirectory()) {
+		spec.Roots = append(spec.Roots, &gangpb.Root{Path: directory, HasLiveBase: true})
+	}
+	return pattern
+}
+
+// selectEnvironment returns, for a value of --export, the environment that the job inherits, and the variables that it is given besides.
+func (s *Session) selectEnvironment(ctx context.Context, export string) (inherited, requested []string, err error) {
+	// They describe the job in which sbatch runs, if any.
+	own := slices.DeleteFunc(slices.Clone(s.Submitter.Environment), func(entry string) bool { return strings.HasPrefix(entry, "SLURM_") })
+	items, variables := splitExport(cmp.Or(export, "ALL")), parseVariables(own)
+	mode := strings.ToUpper(items[0])
+	if slices.Contains([]string{"ALL", "NONE", "NIL"}, mode) {
+		if items = items[1:]; mode != "ALL" && len(items) > 0 {
+			return nil, nil, fmt.Errorf("%s takes no variables", mode)
+		}
+	}
+	for _, item := range items {
+		name, _, hasValue := strings.Cut(item, "=")
+		if value, isSet := variables[name]; hasValue {
+			requested = append(requested, item)
+		} else if isSet {
+			requested = append(requested, name+"="+value)
+		}
+	}
+	switch mode {
+	case "ALL":
+		return own, requested, nil
+	case "NIL":
+	default:
+		inherited, err = readLoginEnvironment(ctx, variables)
+	}
+	if path, isSet := variables[config.ClientPathVariable]; isSet {
+		// The job does not get the variable, but the file is hidden from it.
+		inherited = append(inherited, config.ClientPathVariable+"="+path)
+	}
+	return inherited, requested, err
+}
+
+// splitExport splits text at the commas that are not between quotes, and removes the quotes. The result is not empty.
+func splitExport(text string) []string {
+	items := []string{""}
+	var quote rune
+	for _, character := range text {
+		switch {
+		case character == quote && quote != 0:
+			quote = 0
+		case quote == 0 && (character == '"' || character == '\''):
+			quote = character
+		case quote == 0 && character == ',':
+			items = append(items, "")
+		default:
+			items[len(items)-1] += string(character)
+		}
+	}
+	return items
+}
+
+// readLoginEnvironment returns the variables of a new login shell of the caller, whose own are given.
+func readLoginEnvironment(ctx context.Context, variables map[string]string) ([]string, error) {
+	const marker = "\x00environment\x00"
+	ctx, cancel := context.WithTimeout(ctx, loginTimeout)
+	defer cancel()
+	shell := exec.CommandContext(ctx, cmp.Or(variables["SHELL"], "/bin/sh"), "-c", `/usr/bin/printf '\0environment\0'; /usr/bin/env -0`)
+	// A leading dash selects a login shell, also in shells that do not combine -l and -c.
+	shell.Args[0], shell.Env, shell.WaitDelay = "-"+filepath.Base(shell.Path), []string{"PATH=/usr/local/bin:/usr/bin:/bin"}, time.Second
+	for _, name := range []string{"HOME", "USER", "LOGNAME", "SHELL"} {
+		if value, isSet := variables[name]; isSet {
+			shell.Env = append(shell.Env, name+"="+value)
+		}
+	}
+	output, _ := shell.Output() // A login script may fail, or leave a process that holds the pipe.
+	_, entries, hasMarker := bytes.Cut(output, []byte(marker))
+	if !hasMarker {
+		return nil, fmt.Errorf("the login shell %s printed no environment (%v)", shell.Path, shell.ProcessState)
+	}
+	return strings.FieldsFunc(string(entries), func(character rune) bool { return character == 0 }), nil
+}
