@@ -30,6 +30,7 @@ type host struct {
 	node
 	store        *imageStore
 	lacksStaging bool
+	condition    hostCondition
 	// lacksManagersUntil is the time until which a new leader does not reach the host either.
 	lacksManagersUntil time.Duration
 	// agent is nil while the host is down.
@@ -44,11 +45,13 @@ type agent struct {
 	instanceID string
 	session    *session
 	// assigned holds the incarnations that may run here.
-	assigned       []*gangpb.JobIncarnation
-	workers        []*worker
-	fences         sequencer.FenceHistory
-	drivers        []*driver
-	usedSlotCount  int
+	assigned      []*gangpb.JobIncarnation
+	workers       []*worker
+	fences        sequencer.FenceHistory
+	drivers       []*driver
+	usedSlotCount int
+	// stopDowntime is not 0 once the agent was asked to stop.
+	stopDowntime   time.Duration
 	failureTimeout liveness.Timeout
 }
 
@@ -85,7 +88,7 @@ func (a *agent) sendHeartbeat() {
 		a.openSession()
 		return
 	}
-	report := &gangpb.HostReport{Load: a.getLoad(), Progress: map[string]*gangpb.JobProgress{}, RecordVersions: maps.Clone(open.recordVersions)}
+	report := &gangpb.HostReport{Health: a.buildHealth(), Load: a.getLoad(), Progress: map[string]*gangpb.JobProgress{}, RecordVersions: maps.Clone(open.recordVersions)}
 	for _, d := range a.drivers {
 		report.Progress[d.target.job.id] = d.core.GetProgress()
 	}
@@ -124,7 +127,7 @@ func (a *agent) openSession() {
 	}
 	open := &session{agent: a, term: t, storeID: a.host.store.id, jobIDs: a.host.store.jobIDs, heardTime: a.now, recordVersions: map[string]uint64{}}
 	a.session = open
-	report := &gangpb.HostReport{Load: a.getLoad(), StoredJobs: &gangpb.StoredJobs{JobIds: open.jobIDs}, Description: &gangpb.HostDescription{
+	report := &gangpb.HostReport{Health: a.buildHealth(), Load: a.getLoad(), StoredJobs: &gangpb.StoredJobs{JobIds: open.jobIDs}, Description: &gangpb.HostDescription{
 		ProtocolVersion: gangpb.ClusterProtocolVersion,
 		Name:            a.host.name, Address: &gangpb.HostAddress{Control: a.host.name}, StoreId: open.storeID, InstanceId: a.instanceID,
 		ReservedCpuCount: uint32(a.slotsPerHost), ReservedMemoryBytes: 1 << 40,
@@ -167,6 +170,7 @@ func (open *session) sendDirective(directive *gangpb.HostDirective) {
 }
 
 func (a *agent) applyDirective(directive *gangpb.HostDirective) {
+	defer a.stopIfPermitted(directive.Health)
 	a.failureTimeout.Set(directive.ConfiguredFailureTimeout.AsDuration(), directive.FailureTimeout.AsDuration())
 	a.drivers = slices.DeleteFunc(a.drivers, func(d *driver) bool {
 		if !slices.ContainsFunc(directive.Jobs, func(job *gangpb.Job) bool { return d.target.matches(job.Id, job.Incarnation) }) {
@@ -218,6 +222,8 @@ func (a *agent) serveLeader(message proto.Message, respond func(response)) {
 		if a.isReachable(&a.host.node, &a.hostsByName[request.Address.Control].node) {
 			respond(response{})
 		}
+	case *gangpb.MeasureLinkRequest:
+		respond(response{message: a.measureLink(a.hostsByName[request.Address])})
 	case *gangpb.CopyImageRequest:
 		destination := a.host.store
 		a.schedule(a.process, a.drawDiskTime(destination), func() {

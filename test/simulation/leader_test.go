@@ -136,6 +136,7 @@ func (t *term) callAgent(request leader.Call) {
 	}, func(answer response) {
 		_, isPing := request.Request.(*emptypb.Empty)
 		pong, _ := answer.message.(*gangpb.PingResponse)
+		result.Link, _ = answer.message.(*gangpb.LinkMeasurement)
 		result.Holder, _ = answer.message.(*gangpb.Holder)
 		result.Err, result.InstanceID = answer.err, pong.GetInstanceId()
 		result.Refused = isPing && errors.Is(answer.err, errConnectionRefused)

@@ -144,7 +144,7 @@ func (c *Core) evacuateJob(j *job) {
 // that ends or reduces that use.
 func (c *Core) planDrainStep(j *job) (source string, request proto.Message, err error) {
 	if source = c.findJobHost(j, (*host).isStopping); source != "" {
-		request = c.planStopStep(j, source)
+		request, err = c.planStopStep(j, source)
 	} else if source = c.findHostName([]string{j.GetCoordinator()}, (*host).isEvacuated); source != "" {
 		request, err = c.planHandover(j)
 	} else if source = c.findHostName(listRankHosts(j.Job), (*host).isEvacuated); source != "" {

@@ -72,13 +72,14 @@ func (c *Core) canPlace(cluster *scheduler.Cluster, j *job) bool {
 
 // planStopStep is planDrainStep for a job on the stopping host source. If the ranks cannot move, the job restarts
 // from a fresh cut, and waits for hosts with no work lost.
-func (c *Core) planStopStep(j *job, source string) proto.Message {
+func (c *Core) planStopStep(j *job, source string) (proto.Message, error) {
 	if j.evacuation.failureCount == 0 && !c.hostsByName[j.GetCoordinator()].isStopping() {
-		if request, err := c.planEvacuation(j, source); err == nil {
-			return request
+		// A host that is between sessions may be about to have room.
+		if request, err := c.planEvacuation(j, source); err == nil || slices.ContainsFunc(c.hosts, (*host).isUndecided) {
+			return request, err
 		}
 	}
-	return &gangpb.CheckpointRequest{Job: j.buildFence(), Continuation: gangpb.Continuation_CONTINUATION_RESTART}
+	return &gangpb.CheckpointRequest{Job: j.buildFence(), Continuation: gangpb.Continuation_CONTINUATION_RESTART}, nil
 }
 
 // recordEvacuationStep takes the result of a move or cut for a drain, a quarantine or a stop.
@@ -104,12 +105,8 @@ func (c *Core) isStopBlocked(h *host) bool {
 		return false
 	}
 	stayingCount := len(c.listHostNames(func(other *host) bool { return other.isLive() && !other.isStopping() }))
-	isAbandoned := func(j *job) bool { return j.evacuation.failureCount >= maxStopAttemptCount }
-	if h.mayRunVMs() && !slices.ContainsFunc(h.listJobs(), isAbandoned) {
-		return true
-	}
 	return slices.ContainsFunc(c.jobs, func(j *job) bool {
-		if !j.isPlaced() || j.isBatch() || isAbandoned(j) {
+		if !j.isPlaced() || j.isBatch() || j.evacuation.failureCount >= maxStopAttemptCount {
 			return false
 		}
 		// The last cut of a job on another stopping host may need this one for its second copies.

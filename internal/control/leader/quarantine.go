@@ -208,9 +208,9 @@ func (c *Core) mayQuarantine(h *host, policy faultPolicy, census faultCensus) bo
 		current := h.getQuarantinePolicy()
 		return current != policy && (h.findFault(current.kind) == nil || slices.Index(faultPolicies, policy) < slices.Index(faultPolicies, current))
 	}
-	var availableCount, quarantinedCount int
+	var availableCount, quarantinedCount int // The former includes the latter.
 	for _, other := range c.hosts {
-		if other == h || !other.isDown() && !other.isDraining() {
+		if other == h || other.isQuarantined() || !other.isDown() && !other.isDraining() {
 			if availableCount++; other.isQuarantined() {
 				quarantinedCount++
 			}

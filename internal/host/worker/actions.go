@@ -21,7 +21,9 @@ func (j *job) runStep(command *workerpb.Command, result *workerpb.Result) error 
 		}
 		return j.sequencer.Submit(now, step)
 	})
-	<-answered
+	if err := j.waitForAnswer(command, answered); err != nil {
+		return err
+	}
 	return step.Err
 }
 
@@ -120,7 +122,7 @@ func (j *job) runAction(ctx context.Context, action *sequencer.Action, current *
 			m.EndCapture()
 		}
 	case sequencer.ReleaseOperation:
-		current.release()
+		j.releaseOperation(current)
 	default:
 		return j.runStepAction(action, current)
 	}
@@ -142,7 +144,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.FinishCapture:
 		return j.finishCapture(current, action.IsAlone, result)
 	case sequencer.SaveImages:
-		return j.saveImages(current, command.GetSave(), result)
+		return j.runDetachably(current, func() error { return j.saveImages(current, command.GetSave(), result) })
 	case sequencer.ScanMemory:
 		if command.GetPresave() != nil {
 			return j.scanForPresave(current)
@@ -151,7 +153,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.ObserveMemory:
 		return observeMemory(current)
 	case sequencer.PresaveImages:
-		return j.presaveImages(current, command.GetPresave(), result)
+		return j.runDetachably(current, func() error { return j.presaveImages(current, command.GetPresave(), result) })
 	case sequencer.ProbeSource:
 		return j.probeSource(current, command.GetProbe(), result)
 	case sequencer.CopyMemory:

@@ -23,6 +23,9 @@ func (j *job) beginCapture(current *operation, step *workerpb.Freeze) error {
 	}
 	members := j.listMembers()
 	if current.isCut() {
+		if err := j.checkNoDetachedSave(); err != nil {
+			return err
+		}
 		current.beginCheckpointSeries(members)
 	}
 	for _, m := range members {

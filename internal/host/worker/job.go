@@ -65,6 +65,7 @@ type job struct {
 	sampling    timedcall.Call[*workerpb.Report]
 	hostFiles   hostfile.Set
 	volumeLinks volumeLinks
+	rescue      rescueState
 	// outsideWrites closes when the ranks are killed.
 	outsideWrites writeFence
 	// actions counts the running actions.
@@ -98,6 +99,7 @@ func newJob(config *Config, id string, incarnation uint64) *job {
 		sequencer: sequencer.New(config.Name, incarnation), answers: map[*sequencer.Step]chan struct{}{},
 		operations: map[uint64]*operation{}, members: map[int]*member{},
 	}
+	j.rescue.requested, j.rescue.markRequested = context.WithCancel(context.Background())
 	j.tickTimer = time.AfterFunc(math.MaxInt64, func() { j.apply(j.sequencer.Tick) })
 	return j
 }

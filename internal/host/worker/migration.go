@@ -22,6 +22,9 @@ func (j *job) scanMemory(current *operation, step *workerpb.Scan, result *worker
 	}
 	if current.probeReference == nil {
 		j.deferCollection(current)
+		if err := j.beginRescue(current); err != nil {
+			return err
+		}
 		if current.probeReference, err = j.serveProbe(current); err != nil {
 			return err
 		}
@@ -37,7 +40,7 @@ func (j *job) scanMemory(current *operation, step *workerpb.Scan, result *worker
 		if current.series[m.index] != nil {
 			continue
 		}
-		images, err := m.images.fork(m)
+		images, err := j.forkSeries(current, m)
 		if err != nil {
 			return j.wrapRankError(m.index, err)
 		}

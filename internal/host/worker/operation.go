@@ -9,6 +9,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
 // operation is what one of the coordinator's operations holds on this host. Its actions run one at a time.
@@ -26,6 +27,11 @@ type operation struct {
 	series map[int]*rankSeries
 	// probeReference names the image that a migration's source serves for Probe.
 	probeReference []byte
+	// rescueStore is set on the source of a rescue.
+	rescueStore        *store.Store
+	releaseRescueStore func()
+	// detachedSave receives the result of a save that runDetachably has left running.
+	detachedSave <-chan error
 	// volumeSnapshot is nil unless a cut has captured files on this host, which then had volumeRanks.
 	volumeSnapshot *jobfs.VolumeSnapshot
 	volumeRanks    []int
@@ -100,6 +106,9 @@ func (o *operation) release() {
 		cleanUp()
 	}
 	o.releaseSeries()
+	if o.rescueStore != nil {
+		o.releaseRescueStore()
+	}
 	o.volumeSnapshot.Discard()
 	o.arrivingVolume.close()
 	closeMembers(slices.AppendSeq(o.departing, maps.Values(o.arriving)))

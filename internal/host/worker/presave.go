@@ -24,6 +24,9 @@ func (s StagingMemory) mayOverflow() bool { return s.Demand >= s.Capacity+minPre
 // scanForPresave selects what can be saved while the ranks run, if a cut would overflow staging memory.
 // A rank that cannot be scanned is left to the cut.
 func (j *job) scanForPresave(current *operation) error {
+	if err := j.checkNoDetachedSave(); err != nil {
+		return err
+	}
 	members := j.listMembers()
 	if len(current.series) == 0 {
 		var changedBytes uint64

@@ -33,7 +33,7 @@ func (probeOverlay) ReadOverlay(_ context.Context, _ []sparse.Extent, buffer []b
 
 // serveProbe gives an empty image a probeOverlay until the operation is over, and returns its reference.
 func (j *job) serveProbe(current *operation) ([]byte, error) {
-	writer, err := j.config.Store.NewWriter(current.ctx, j.id, nil, store.WriterOptions{})
+	writer, err := j.getMigrationStore(current).NewWriter(current.ctx, j.id, nil, store.WriterOptions{})
 	if err != nil {
 		return nil, err
 	}

@@ -256,7 +256,7 @@ func (s *saver) startVolume() {
 
 // exportVolume adds the volume to the image of one moving rank, if no rank stays on this host.
 func (j *job) exportVolume(current *operation, isFinal bool, result *workerpb.Result) error {
-	if len(current.series) == 0 || len(current.series) < len(j.listMembers()) {
+	if len(current.series) == 0 || len(current.series) < len(j.listMembers()) || current.rescueStore != nil && !isFinal {
 		return nil
 	}
 	snapshot, err := j.volume.Snapshot()
@@ -267,7 +267,13 @@ func (j *job) exportVolume(current *operation, isFinal bool, result *workerpb.Re
 	if isFinal {
 		images.streamTo = carrier.destinationAddress
 	}
-	image, storedBytes, err := writeVolume(current.ctx, images, snapshot, j.volume.recordImage)
+	var image *store.Image
+	var storedBytes uint64
+	if current.rescueStore != nil {
+		image, storedBytes, err = j.copyVolume(current.ctx, current, snapshot, images.streamTo)
+	} else {
+		image, storedBytes, err = writeVolume(current.ctx, images, snapshot, j.volume.recordImage)
+	}
 	if err != nil {
 		return classifyStoreError(err)
 	}
@@ -279,7 +285,10 @@ func (j *job) exportVolume(current *operation, isFinal bool, result *workerpb.Re
 	j.volume.mu.Lock()
 	defer j.volume.mu.Unlock()
 	result.StoredBytes += storedBytes
-	result.Images[index].Volume = &workerpb.MovingVolume{Reference: image.GetReference(), Committed: j.volume.committed}
+	result.Images[index].Volume = &workerpb.MovingVolume{Reference: image.GetReference()}
+	if current.rescueStore == nil {
+		result.Images[index].Volume.Committed = j.volume.committed
+	}
 	return nil
 }
 

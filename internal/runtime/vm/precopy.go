@@ -25,6 +25,16 @@ func (vm *VM) ForkBase() {
 	}
 }
 
+// ForkEmptyBase is ForkBase and DeferMemory for a series that starts at an empty image.
+func (vm *VM) ForkEmptyBase() {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	vm.migrationSeries, vm.defersMemory = memory.MigrationSeries, true
+	for _, tracked := range vm.trackers {
+		tracked.tracker.ForkEmptyBase()
+	}
+}
+
 // DeferMemory makes each Precopy of the current migration leave out all large anonymous mappings, so that the
 // overlay of SnapshotForMigration carries them from process to process.
 func (vm *VM) DeferMemory() {

@@ -31,6 +31,9 @@ type VolumeConfig struct {
 // Volume holds what the ranks of one host have written to a job directory, and what the host has taken
 // over from others. It is safe for concurrent use.
 type Volume struct {
+	// copyMu keeps a written snapshot from freeing the layers and images that WriteCopy reads.
+	copyMu sync.Mutex
+
 	config VolumeConfig
 	// ctx ends, with the cause, when the volume fails or is closed.
 	ctx         context.Context

@@ -106,6 +106,8 @@ func (s *VolumeSnapshot) Write(ctx context.Context, writeImage WriteImageFunc) e
 	}
 	written := newVolumeImage(image)
 	defer written.Close()
+	s.volume.copyMu.Lock()
+	defer s.volume.copyMu.Unlock()
 	for _, frozen := range objects {
 		frozen.replaceLayers(s.generation, written, frozen.saved.Slot)
 	}

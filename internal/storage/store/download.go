@@ -92,8 +92,12 @@ const (
 )
 
 // readBlocks fills data with the verified contents of a batch of blocks, from the disk or a source.
+// A faulty disk is tried last.
 func (i *Image) readBlocks(ctx context.Context, blocks []block, data []byte, policy keepPolicy) error {
 	l := i.lineage
+	if policy == keepIfPossible && l.store.WatchDisk().Err() != nil && i.readSources(ctx, blocks, data) == nil {
+		return nil
+	}
 	missing, err := l.readLocal(ctx, blocks, data)
 	if err != nil || len(missing) == 0 {
 		return err

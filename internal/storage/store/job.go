@@ -45,6 +45,8 @@ type job struct {
 	// saveMu serializes writes of the pin record.
 	saveMu       sync.Mutex
 	savedVersion uint64
+	// createMu is held shared to create a segment, so that none appears after close. mu is then free while the disk hangs.
+	createMu sync.RWMutex
 	// isDirectoryDurable is set once the directory's entry is synced.
 	isDirectoryDurable atomic.Bool
 
@@ -155,6 +157,8 @@ func (j *job) getLineageLocked(id uint64) *lineage {
 func (j *job) close(reason error) {
 	j.saveMu.Lock()
 	defer j.saveMu.Unlock()
+	j.createMu.Lock()
+	defer j.createMu.Unlock()
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.closeErr = reason

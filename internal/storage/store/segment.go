@@ -168,29 +168,47 @@ func (l *lineage) openForWriting(segmentID uint64) (vfs.File, error) {
 	if err := l.checkSegment(segmentID); err != nil {
 		return nil, err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.job.closeErr != nil {
-		return nil, l.job.closeErr
+	l.job.createMu.RLock()
+	defer l.job.createMu.RUnlock()
+	if err := l.job.checkOpen(); err != nil {
+		return nil, err
 	}
-	path, state := l.getSegmentPath(segmentID), l.segments[segmentID]
-	if state == nil {
-		if err := l.store.fs.MakeDirectory(l.job.directory); err != nil {
-			return nil, err
+	path := l.getSegmentPath(segmentID)
+	if isKnown, isMarked := l.markDirty(segmentID, nil); !isMarked {
+		if !isKnown {
+			if err := l.store.fs.MakeDirectory(l.job.directory); err != nil {
+				return nil, err
+			}
 		}
-		state = &segment{}
-	}
-	if state.monitor == nil {
 		monitor, err := l.store.fs.Create(path)
 		if err != nil {
 			return nil, err
 		}
-		l.hasNewSegment = l.hasNewSegment || l.segments[segmentID] == nil
-		state.monitor, l.segments[segmentID] = monitor, state
+		l.markDirty(segmentID, monitor)
 	}
-	// A concurrent read may verify the new pages, and pin them, before the write returns.
-	state.isDirty = true
 	return l.store.fs.Open(path)
+}
+
+// markDirty precedes a write, because a concurrent read may verify the new pages, and pin them, before the write
+// returns. It takes ownership of monitor, and does nothing if that is nil and the segment has none.
+func (l *lineage) markDirty(segmentID uint64, monitor vfs.File) (isKnown, isMarked bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	state, isKnown := l.segments[segmentID]
+	if !isKnown {
+		state = &segment{}
+	}
+	switch {
+	case state.monitor == nil && monitor == nil:
+		return isKnown, false
+	case state.monitor == nil:
+		l.hasNewSegment = l.hasNewSegment || !isKnown
+		state.monitor, l.segments[segmentID] = monitor, state
+	case monitor != nil:
+		monitor.Close()
+	}
+	state.isDirty = true
+	return isKnown, true
 }
 
 // checkSegment reports damage if a known segment's file was removed or truncated. The caller holds gate.

@@ -72,16 +72,22 @@ func (s *Store) serveRequest(c *connection) error {
 	if class == pacing.Urgent {
 		s.config.Pacer.RecordUrgentFrame(len(payload))
 	}
+	disk, isWrite := s.WatchDisk(), request.GetPut() != nil || request.GetPin() != nil
+	if isWrite && disk.Err() == nil {
+		defer context.AfterFunc(disk, c.close)()
+	}
 	var responsePayload []byte
 	switch {
 	case request.GetProtocolVersion() != protocolVersion:
 		err = fmt.Errorf("protocol version %d, expected %d: %w", request.GetProtocolVersion(), protocolVersion, ErrInvalid)
+	case isWrite && disk.Err() != nil:
+		err = ErrDiskAvoided
 	case request.GetGet() != nil:
 		stopKeepalives() // If the disk hangs, the client must try another source.
-		responsePayload, err = s.serveGet(&request, buffer)
+		responsePayload, err = s.selectReadServer(&request).serveGet(&request, buffer)
 		stopKeepalives = c.startKeepalives()
 	case request.GetGetOverlay() != nil:
-		responsePayload, err = s.serveGetOverlay(&request, buffer)
+		responsePayload, err = s.selectReadServer(&request).serveGetOverlay(&request, buffer)
 	case request.GetPut() != nil:
 		err = s.servePut(&request, buffer, payload)
 	case request.GetPin() != nil:

@@ -66,6 +66,8 @@ type Store struct {
 	// extraSources maps lineage IDs to the addresses from SetExtraSources.
 	extraSources atomic.Pointer[map[uint64][]string]
 
+	disk diskState
+
 	mu   sync.Mutex
 	id   string // Empty while the directory cannot be loaded.
 	jobs map[string]*job
@@ -86,6 +88,7 @@ func Open(config Config) (*Store, error) {
 	for class := pacing.Repair; class <= pacing.Urgent; class++ {
 		s.defaultTransfers[class] = pacing.NewTransfer(pacing.Demand{Class: class})
 	}
+	s.AvoidDisk(false)
 	if s.fs == nil {
 		s.fs = vfs.OS{}
 	}

@@ -33,6 +33,13 @@ func (t *Tracker) ForkBase() {
 	t.bases[MigrationSeries] = base{clean: slices.Clone(original.clean), saved: slices.Clone(original.saved)}
 }
 
+// ForkEmptyBase is ForkBase with an empty image as the base.
+func (t *Tracker) ForkEmptyBase() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.bases[MigrationSeries] = base{}
+}
+
 // reduceCleanLocked applies reduce to the clean pages of each base, and of each snapshot that may become one.
 func (t *Tracker) reduceCleanLocked(reduce func(pageSet) pageSet) {
 	for index := range t.bases {
