@@ -110,7 +110,7 @@ func (j *job) releaseOperation(current *operation) {
 		return
 	}
 	j.actions.Go(func() {
-		<-current.detachedSave
+		_ = <-current.detachedSave // Its cut was aborted.
 		current.release()
 		j.rescue.detachedCount.Add(-1)
 	})
