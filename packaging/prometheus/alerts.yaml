@@ -26,6 +26,16 @@ groups:
         expr: max by (job_id, job_name) (gang_job_outage_seconds) > 90
         labels: {severity: critical}
         annotations: {summary: "Job {{ $labels.job_name }} waits for a silent host or link, and has not restarted. gang jobs gives the reason."}
+      - alert: GangHostQuarantined
+        expr: max by (host, fault) (gang_host_quarantined) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Host {{ $labels.host }} is quarantined for {{ $labels.fault }}. See gang hosts."}
+      - alert: GangHostFaultsExceedQuarantine
+        expr: count by (fault) (max by (host, fault) (gang_host_fault) unless on (host) gang_host_quarantined) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Hosts with {{ $labels.fault }} that are still in service: {{ $value }}. See gang hosts."}
       - alert: GangJobHeld
         expr: max by (job_id, job_name) (gang_job_held) == 1
         for: 2m

@@ -48,3 +48,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job_id: j1, job_name: atlantic}
             exp_annotations: {summary: "Job atlantic waits for a silent host or link, and has not restarted. gang jobs gives the reason."}
+  - name: one faulty host is quarantined, and another is not
+    interval: 1m
+    input_series:
+      - {series: 'gang_host_fault{instance="a", host="h1", fault="link"}', values: "1x10"}
+      - {series: 'gang_host_fault{instance="a", host="h2", fault="link"}', values: "1x10"}
+      - {series: 'gang_host_quarantined{instance="a", host="h1", fault="link"}', values: "1x10"}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: GangHostQuarantined
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h1, fault: link}
+            exp_annotations: {summary: "Host h1 is quarantined for link. See gang hosts."}
+      - eval_time: 6m
+        alertname: GangHostFaultsExceedQuarantine
+        exp_alerts:
+          - exp_labels: {severity: critical, fault: link}
+            exp_annotations: {summary: "Hosts with link that are still in service: 1. See gang hosts."}

@@ -51,7 +51,7 @@ func (a *application) newHostControlCommands() []*cobra.Command {
 			},
 		}),
 		a.newOperationCommand(operation{
-			use: "undrain HOST", summary: "Let a drained host take work again",
+			use: "undrain HOST", summary: "Let a drained or quarantined host take work again",
 			perform: func(ctx context.Context, cluster *client.Client, host string) (string, error) {
 				return describeHost(cluster.UndrainHost(ctx, &gangpb.HostRequest{Host: host}))
 			},

@@ -32,7 +32,7 @@ func (a *application) newHostsCommand() *cobra.Command {
 		Long: "List hosts. CPUS and MEMORY are the used and total reserved zone. NOISE is the share of it that other work\n" +
 			"takes. COMMODITY is the share of its capacity that the commodity zone may use. ISOLATION counts the\n" +
 			"mechanisms in force, which --json and `gang doctor` name. COORDINATES lists the jobs whose\n" +
-			"coordinator and job directory are on the host.",
+			"coordinator and job directory are on the host. The faults of hosts follow the table.",
 		Example: "  gang hosts\n  gang hosts --json",
 		Args:    expectArguments(),
 	}
@@ -61,6 +61,23 @@ type hostView struct {
 	StoreUsedBytes       uint64          `json:"store_used_bytes"`
 	StoreFreeBytes       uint64          `json:"store_free_bytes"`
 	Isolation            []isolationView `json:"isolation"`
+	// Quarantine is nil unless the host is quarantined. Faults also has those that quarantine no host.
+	Quarantine *quarantineView `json:"quarantine"`
+	Faults     []faultView     `json:"faults"`
+}
+
+type faultView struct {
+	Kind   string `json:"kind"`
+	Reason string `json:"reason"`
+}
+
+type quarantineView struct {
+	faultView
+	StartTime *string `json:"start_time"`
+}
+
+func newFaultView(fault *gangpb.HostFault) faultView {
+	return faultView{Kind: fault.GetKind().FormatName(), Reason: fault.GetReason()}
 }
 
 type reservedView struct {
@@ -103,6 +120,13 @@ func newHostView(host *gangpb.Host) hostView {
 		StoreUsedBytes:       load.GetStoreUsedBytes(),
 		StoreFreeBytes:       load.GetStoreFreeBytes(),
 		Isolation:            []isolationView{},
+		Faults:               []faultView{},
+	}
+	if quarantine := host.GetQuarantine(); quarantine != nil {
+		v.Quarantine = &quarantineView{newFaultView(quarantine.GetFault()), formatTime(quarantine.GetStartTime())}
+	}
+	for _, fault := range host.GetFaults() {
+		v.Faults = append(v.Faults, newFaultView(fault))
 	}
 	for _, isolation := range description.GetIsolation() {
 		v.Isolation = append(v.Isolation, isolationView{isolation.GetName(), isolation.GetInForce(), isolation.GetDetail()})
@@ -137,7 +161,27 @@ func (hosts hostListView) writeText(output io.Writer, hasHeader bool) error {
 		rows.addRow(v.Name, v.State, strconv.Itoa(int(v.AgentPID)), v.Reserved.formatCPUs(), v.Reserved.formatMemory(), formatPercent(v.Noise),
 			strconv.Itoa(int(v.BatchJobCount)), formatPercent(v.CommodityShare), formatCompactSize(v.StoreUsedBytes), v.formatIsolation(), strings.Join(v.CoordinatedJobs, ","))
 	}
-	return rows.flush()
+	if err := rows.flush(); err != nil || !hasHeader {
+		return err
+	}
+	notes := newTable(output)
+	for _, v := range hosts {
+		if note := v.describeFault(); note != "" {
+			notes.addRow(note)
+		}
+	}
+	return notes.flush()
+}
+
+// describeFault returns a sentence, or "" for a host with no fault.
+func (v hostView) describeFault() string {
+	switch {
+	case v.Quarantine != nil:
+		return fmt.Sprintf("Host %s is quarantined: %s", v.Name, v.Quarantine.Reason)
+	case len(v.Faults) > 0:
+		return fmt.Sprintf("Host %s is faulty, but not quarantined: %s", v.Name, v.Faults[0].Reason)
+	}
+	return ""
 }
 
 // formatIsolation counts the mechanisms in force. `gang doctor` names them.

@@ -43,6 +43,8 @@ type hostView struct {
 	Noise            float64 `json:"noise"`
 	CommodityShare   float64 `json:"commodity_share"`
 	BatchJobCount    uint32  `json:"batch_job_count"`
+	// Fault is the reason of the host's quarantine, or else of one of its faults.
+	Fault string `json:"fault"`
 }
 
 type jobView struct {
@@ -121,8 +123,10 @@ func convertTime(timestamp *timestamppb.Timestamp) int64 {
 
 func newHostView(host *gangpb.Host) hostView {
 	description, load := host.GetDescription(), host.GetLoad()
+	faults := append([]*gangpb.HostFault{host.GetQuarantine().GetFault()}, host.GetFaults()...)
 	return hostView{
-		Name: description.GetName(), State: host.GetState().FormatName(), Rack: description.GetRack(), Version: description.GetVersion(),
+		Fault: cmp.Or(faults...).GetReason(),
+		Name:  description.GetName(), State: host.GetState().FormatName(), Rack: description.GetRack(), Version: description.GetVersion(),
 		CPUsUsed: host.GetReservedCpusUsed(), CPUsTotal: description.GetReservedCpuCount(),
 		MemoryBytesUsed: host.GetReservedMemoryBytesUsed(), MemoryBytesTotal: description.GetReservedMemoryBytes(),
 		StoreUsedBytes: load.GetStoreUsedBytes(), StoreFreeBytes: load.GetStoreFreeBytes(),

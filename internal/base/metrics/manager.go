@@ -75,6 +75,7 @@ func newManager(factory promauto.Factory) *Manager {
 			gangpb.EventHostFailed:        newCounter("gang_host_failures_total", "Hosts declared down."),
 			gangpb.EventHostSuspected:     newCounter("gang_host_suspicions_total", "Silent hosts for which jobs began to wait."),
 			gangpb.EventOutageStarted:     newCounter("gang_job_outages_total", "Pauses of jobs for a silent host or link."),
+			gangpb.EventHostQuarantined:   newCounter("gang_host_quarantines_total", "Quarantines of hosts."),
 			gangpb.EventStragglerDetected: newCounter("gang_stragglers_total", "Stragglers named."),
 			gangpb.EventZoneThrottled:     newCounter("gang_zone_throttles_total", "Throttles of a commodity zone."),
 			gangpb.EventReplicaRepaired:   newCounter("gang_replica_repairs_total", "Repairs of lost copies."),
@@ -112,6 +113,7 @@ func emitHosts(emit emitter, hosts []*gangpb.Host) {
 	var cpuCount, usedCPUCount, memoryBytes, usedMemoryBytes float64
 	for _, host := range hosts {
 		counts[host.GetState()]++
+		emitFaults(emit, host)
 		if host.GetState() == gangpb.HostState_HOST_STATE_READY {
 			cpuCount += float64(host.GetDescription().GetReservedCpuCount())
 			usedCPUCount += float64(host.GetReservedCpusUsed())
@@ -127,6 +129,19 @@ func emitHosts(emit emitter, hosts []*gangpb.Host) {
 	emit.setGauge("gang_reserved_cpus_used", "Reserved CPUs of the ready hosts that jobs hold.", usedCPUCount)
 	emit.setGauge("gang_reserved_memory_bytes", "Reserved memory of the ready hosts.", memoryBytes)
 	emit.setGauge("gang_reserved_memory_used_bytes", "Reserved memory of the ready hosts that jobs hold.", usedMemoryBytes)
+}
+
+func emitFaults(emit emitter, host *gangpb.Host) {
+	name, kinds := host.GetDescription().GetName(), map[gangpb.HostFaultKind]bool{}
+	for _, fault := range host.GetFaults() {
+		kinds[fault.GetKind()] = true
+	}
+	for kind := range kinds {
+		emit.setGauge("gang_host_fault", "Faults of hosts that are up, whether or not they are quarantined.", 1, "host", name, "fault", kind.FormatName())
+	}
+	if quarantine := host.GetQuarantine(); quarantine != nil {
+		emit.setGauge("gang_host_quarantined", "Quarantined hosts.", 1, "host", name, "fault", quarantine.GetFault().GetKind().FormatName())
+	}
 }
 
 func emitJobs(emit emitter, jobs []*gangpb.Job) {

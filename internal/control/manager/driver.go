@@ -158,9 +158,9 @@ func (d *driver) release(effects leader.Effects) {
 func (d *driver) logEvent(event *gangpb.Event) {
 	level := slog.LevelDebug
 	switch event.GetType() {
-	case gangpb.EventHostFailed, gangpb.EventJobRestarted, gangpb.EventCredentialsRevoked, gangpb.EventLeaderResigned:
+	case gangpb.EventHostFailed, gangpb.EventHostQuarantined, gangpb.EventJobRestarted, gangpb.EventCredentialsRevoked, gangpb.EventLeaderResigned:
 		level = slog.LevelWarn
-	case gangpb.EventLeaderElected, gangpb.EventHostJoined, gangpb.EventHostDrained, gangpb.EventJobStarted, gangpb.EventJobEnded:
+	case gangpb.EventLeaderElected, gangpb.EventHostJoined, gangpb.EventHostDrained, gangpb.EventHostReleased, gangpb.EventJobStarted, gangpb.EventJobEnded:
 		level = slog.LevelInfo
 	}
 	d.logger.Log(d.ctx, level, event.GetMessage(), "event", event.GetType())

@@ -90,16 +90,20 @@ func (j *job) waitForAnswer(command *workerpb.Command, answered <-chan struct{})
 // runDetachably returns the result of save, or an error as soon as a rescue needs the host. save may hang on the disk,
 // and would keep its cut open and every later operation waiting. It then goes on, and so does the release of current.
 func (j *job) runDetachably(current *operation, save func() error) error {
-	result := make(chan error, 1)
-	j.actions.Go(func() { result <- save() })
+	var err error
+	ended := make(chan struct{})
+	j.actions.Go(func() {
+		defer close(ended)
+		err = save()
+	})
 	for _, getCondition := range []func() context.Context{func() context.Context { return j.rescue.requested }, j.config.Store.WatchDisk} {
 		select {
-		case err := <-result:
+		case <-ended:
 			return err
 		case <-getCondition().Done():
 		}
 	}
-	current.detachedSave = result
+	current.detachedSave = ended
 	j.rescue.detachedCount.Add(1)
 	return store.ErrDiskAvoided
 }
@@ -110,7 +114,7 @@ func (j *job) releaseOperation(current *operation) {
 		return
 	}
 	j.actions.Go(func() {
-		_ = <-current.detachedSave // Its cut was aborted.
+		<-current.detachedSave
 		current.release()
 		j.rescue.detachedCount.Add(-1)
 	})

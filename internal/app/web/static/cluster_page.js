@@ -63,7 +63,9 @@ function createTiles({ hosts, jobs, time_milliseconds: now }) {
     ...createNightTiles(jobs, now),
     createTile("Active jobs", formatCount(active.length), `${countNoun(sumBy(active, (job) => job.rank_count), "rank")}, ` +
       `${jobs.filter(isQueued).length} queued, ${jobs.filter((job) => job.state === "suspended").length} suspended`),
-    createTile("Hosts up", formatCount(up.length), `${hosts.length - up.length} down or suspected, ${up.filter((host) => host.state !== "ready").length} draining or drained`,
+    createTile("Hosts up", formatCount(up.length), `${hosts.length - up.length} down or suspected, ${up.filter((host) => /^drain/.test(host.state)).length} draining or drained` +
+      ["quarantined", "stopping"].map((state) => [up.filter((host) => host.state === state).length, state])
+        .filter(([count]) => count > 0).map(([count, state]) => `, ${count} ${state}`).join(""),
       [{ share: up.length / hosts.length, color: "productive" }, { share: 1 - up.length / hosts.length, color: "rollback" }]),
     createTile("Reserved CPUs in use", formatPercent(cpuShare),
       `${countNoun(sumHosts("cpus_used"), "CPU")} with ${formatBytes(sumHosts("memory_bytes_used"))}, ${formatCount(freeCPUCount)} free`,

@@ -6,7 +6,7 @@ import { formatBytes, formatCount, formatPercent } from "./format.js";
 
 const minRowCount = 8;
 const nameOrder = new Intl.Collator("en", { numeric: true });
-const stateColors = { ready: "productive", down: "rollback", suspected: "outage", draining: "migration", drained: "migration" };
+const stateColors = { ready: "productive", down: "rollback", suspected: "outage", draining: "migration", drained: "migration", stopping: "migration", quarantined: "straggler" };
 
 export const isUnheard = (host) => host.state === "down" || host.state === "suspected";
 
@@ -22,7 +22,7 @@ const measures = [
 ];
 
 function describeHost(host) {
-  const summary = `${host.name}: ${host.state}${host.rack && `, rack ${host.rack}`}`;
+  const summary = `${host.name}: ${host.state}${host.rack && `, rack ${host.rack}`}${host.fault && `\nFault: ${host.fault}`}`;
   if (isUnheard(host)) return summary;
   return [
     summary,
@@ -37,7 +37,7 @@ function createRow(host) {
   if (isUnheard(host)) return [host.name, state, host.rack || "–", "–", "–", "–", "–", "–", host.version];
   const createShareMeter = (share, color) => createMeter(formatPercent(share), [{ share, color }]);
   return [
-    host.name, state, host.rack || "–",
+    host.name, host.fault ? createElement("span", {}, state, ` ${host.fault}`) : state, host.rack || "–",
     createMeter(`${host.cpus_used}/${host.cpus_total}`, [{ share: host.cpus_used / host.cpus_total, color: "productive" }]),
     `${formatBytes(host.memory_bytes_used)} of ${formatBytes(host.memory_bytes_total)}`,
     createShareMeter(host.noise, "straggler"),
@@ -78,6 +78,7 @@ export class HostMap {
     updateChildren(this.#details, [
       createElement("div.legend", {}, createLegendEntry(legend, color), createLegendEntry("down", "rollback"), createLegendEntry("suspected", "outage"),
         createLegendEntry("draining or drained", "migration"),
+        createLegendEntry("quarantined", "straggler"),
         selected.length > rowCount ? `The table has ${rowCount} of ${formatCount(selected.length)} hosts: all that are down or suspected, then the drained and the highest.` : ""),
       createTable(headers, selected.slice(0, rowCount).map(createRow), "No hosts."),
     ]);

@@ -10,7 +10,7 @@ const stateColors = {
 
 export const eventColors = {
   checkpoint_committed: "checkpoint", migration_completed: "migration", straggler_detected: "straggler", zone_throttled: "productive",
-  job_restarted: "rollback", job_stalled: "stall", host_failed: "rollback", host_suspected: "outage", outage_started: "outage", rank_repinned: "productive",
+  job_restarted: "rollback", job_stalled: "stall", host_failed: "rollback", host_quarantined: "straggler", host_suspected: "outage", outage_started: "outage", rank_repinned: "productive",
   job_preempted: "directory", output_not_written: "rollback", checkpoint_aborted: "recovery", migration_aborted: "recovery",
 };
 
