@@ -1396,7 +1396,7 @@ type Job struct {
 	// The newest saved state from before the kernel killed a process at its memory limit, if later ones have been saved.
 	// A job that fails with CAUSE_KIND_MEMORY_LIMIT resumes from it.
 	PreOomCheckpoint *Checkpoint `protobuf:"bytes,600,opt,name=pre_oom_checkpoint,json=preOomCheckpoint" json:"pre_oom_checkpoint,omitempty"`
-	// The newest saved state without may_be_stalled, while later ones have it. Only UpdateJobRequest.is_before_stall uses it.
+	// The saved state before those of a stall, while the newest has may_be_stalled. Only UpdateJobRequest.is_before_stall uses it.
 	PreStallCheckpoint *Checkpoint `protobuf:"bytes,295,opt,name=pre_stall_checkpoint,json=preStallCheckpoint" json:"pre_stall_checkpoint,omitempty"`
 	// The job has ended, and no copy of its output remains. Filled in replies, not stored.
 	IsOutputLost bool `protobuf:"varint,601,opt,name=is_output_lost,json=isOutputLost" json:"is_output_lost,omitempty"`
@@ -2131,9 +2131,11 @@ type Checkpoint struct {
 	// The kernel had killed a process of some rank at its memory limit before this cut.
 	FollowsOomKill bool `protobuf:"varint,600,opt,name=follows_oom_kill,json=followsOomKill" json:"follows_oom_kill,omitempty"`
 	// All ranks waited in the same MPI calls from before this cut until its commit was requested.
-	MayBeStalled  bool `protobuf:"varint,295,opt,name=may_be_stalled,json=mayBeStalled" json:"may_be_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayBeStalled bool `protobuf:"varint,295,opt,name=may_be_stalled,json=mayBeStalled" json:"may_be_stalled,omitempty"`
+	// The previous checkpoint has may_be_stalled too, and no MPI call has completed since.
+	ContinuesStall bool `protobuf:"varint,296,opt,name=continues_stall,json=continuesStall" json:"continues_stall,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -2260,6 +2262,13 @@ func (x *Checkpoint) GetFollowsOomKill() bool {
 func (x *Checkpoint) GetMayBeStalled() bool {
 	if x != nil {
 		return x.MayBeStalled
+	}
+	return false
+}
+
+func (x *Checkpoint) GetContinuesStall() bool {
+	if x != nil {
+		return x.ContinuesStall
 	}
 	return false
 }
@@ -3037,7 +3046,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\"\xa1\x05\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\"\xcb\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -3057,7 +3066,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05pause\x127\n" +
 	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x12)\n" +
 	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\x12%\n" +
-	"\x0emay_be_stalled\x18\xa7\x02 \x01(\bR\fmayBeStalled\"\xc0\x01\n" +
+	"\x0emay_be_stalled\x18\xa7\x02 \x01(\bR\fmayBeStalled\x12(\n" +
+	"\x0fcontinues_stall\x18\xa8\x02 \x01(\bR\x0econtinuesStall\"\xc0\x01\n" +
 	"\n" +
 	"SavedImage\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12)\n" +

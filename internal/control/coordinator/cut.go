@@ -238,7 +238,7 @@ func (t *cut) commit(c *Coordinator, saved results) {
 		return
 	}
 	checkpoint.CutTime, checkpoint.FollowsOomKill = timestamppb.New(t.freezeTime), t.followsOOMKill
-	checkpoint.MayBeStalled = c.mayBeStalledAt(t.freezeTime)
+	c.markIfStalled(checkpoint, t.freezeTime)
 	checkpoint.Pause = durationpb.New(t.resumeTime.Sub(t.freezeTime))
 	if t.presave != nil {
 		checkpoint.StoredBytes += t.presave.storedBytes

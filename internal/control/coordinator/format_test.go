@@ -49,7 +49,7 @@ func formatRequest(message proto.Message) string {
 		appendIf(len(request.AvoidHosts) > 0, "avoid=%v", request.AvoidHosts)
 	case *gangpb.CommitCheckpointRequest:
 		appendIf(true, "id=%d rank_images=%d", request.Checkpoint.Id, len(request.Checkpoint.Ranks))
-		appendIf(request.Checkpoint.MayBeStalled, "may_be_stalled")
+		appendIf(request.Checkpoint.MayBeStalled, "may_be_stalled continues=%t", request.Checkpoint.ContinuesStall)
 		appendIf(request.Continuation == gangpb.Continuation_CONTINUATION_SUSPEND, "suspend")
 		appendIf(request.Result != nil, "result=%s %q", request.Result.GetState().FormatName(), request.Result.GetReason())
 	case *gangpb.FinishMigrationRequest:

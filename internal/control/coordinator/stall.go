@@ -29,7 +29,7 @@ type stallDetector struct {
 	startTime time.Time
 	// isReported is set once an event has announced the current stall.
 	isReported bool
-	// hasCompletedCall is set once a rank has completed an MPI call since the last commit.
+	// hasCompletedCall is set once a rank has completed an MPI call since the last checkpoint with may_be_stalled.
 	hasCompletedCall bool
 	// activeTime is this incarnation's running time in which some rank did not wait.
 	activeTime time.Duration
@@ -97,16 +97,18 @@ func (c *Coordinator) recordExitForStall(exit *workerpb.RankExit) {
 	}
 }
 
-// mayBeStalledAt reports whether the cut that froze the ranks at freezeTime may have saved a stall. A restart
-// or a move begins the wait anew, so the previous checkpoint's mark holds until a call completes.
-func (c *Coordinator) mayBeStalledAt(freezeTime time.Time) bool {
+// isCheckpointStalled reports whether the job has not advanced since a checkpoint that may have saved a stall.
+// A restart or a move begins the wait anew, but does not change that.
+func (c *Coordinator) isCheckpointStalled() bool {
+	return c.job.Checkpoint.GetMayBeStalled() && !c.stall.hasCompletedCall
+}
+
+// markIfStalled precedes the commit of the cut that froze the ranks at freezeTime.
+func (c *Coordinator) markIfStalled(checkpoint *gangpb.Checkpoint, freezeTime time.Time) {
 	d := &c.stall
-	isInherited := c.job.Checkpoint.GetMayBeStalled() && !d.hasCompletedCall
-	if isInherited || d.waitTime >= minStallDuration && d.startTime.Before(freezeTime.Add(minStallDuration)) {
-		d.hasCompletedCall = false
-		return true
-	}
-	return false
+	checkpoint.ContinuesStall = c.isCheckpointStalled()
+	checkpoint.MayBeStalled = checkpoint.ContinuesStall || d.waitTime >= minStallDuration && d.startTime.Before(freezeTime.Add(minStallDuration))
+	d.hasCompletedCall = d.hasCompletedCall && !checkpoint.MayBeStalled
 }
 
 // checkStall reports a stall, and enforces the job's stall timeout.
@@ -130,7 +132,7 @@ func (c *Coordinator) checkStall() {
 	case !isOverdue:
 	case isRepeated:
 		c.ending.fail(&workerpb.Failure{ExitCode: exitCodeStalled, Cause: cause, Message: "the job stalled again after a restart: " + reason})
-	case c.job.Checkpoint.GetMayBeStalled():
+	case c.isCheckpointStalled():
 		c.ending.fail(&workerpb.Failure{ExitCode: exitCodeStalled, Cause: cause, Message: "the job stalled before its newest checkpoint: " + reason})
 	default:
 		c.endIncarnation(&gangpb.RequestRestartRequest{Reason: "the job stalled: " + reason, Cause: cause})

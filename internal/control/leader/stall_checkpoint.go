@@ -23,7 +23,7 @@ func (j *job) retainPreStallCheckpoint(next *gangpb.Checkpoint) {
 	case next.IsOutput():
 	case !next.GetMayBeStalled():
 		j.PreStallCheckpoint = nil
-	case !j.GetCheckpoint().GetMayBeStalled():
+	case !next.GetContinuesStall():
 		j.PreStallCheckpoint = j.GetCheckpoint()
 	}
 	// The record must fit in an etcd request, and finds a checkpoint by its generation.

@@ -12,11 +12,11 @@ import (
 
 var stallFailure = &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: 1, Cause: &gangpb.Cause{Kind: gangpb.CauseStalled}}
 
-func (h *harness) commitWithStallMark(job *gangpb.Job, mayBeStalled bool) *gangpb.Job {
+func (h *harness) commitWithStallMark(job *gangpb.Job, mayBeStalled, continuesStall bool) *gangpb.Job {
 	h.t.Helper()
 	request, err := h.buildCommit(job)
 	h.check(err)
-	request.Checkpoint.MayBeStalled = mayBeStalled
+	request.Checkpoint.MayBeStalled, request.Checkpoint.ContinuesStall = mayBeStalled, continuesStall
 	h.check(h.core.CommitCheckpoint(job.GetCoordinator(), request))
 	h.flush()
 	return h.getJob(job.GetId())
@@ -25,8 +25,8 @@ func (h *harness) commitWithStallMark(job *gangpb.Job, mayBeStalled bool) *gangp
 func TestJobResumesFromBeforeItsStallOnlyOnRequest(t *testing.T) {
 	for _, isBeforeStall := range []bool{true, false} {
 		h := newHarness(t, 2)
-		beforeStall := h.run(newSpec(2))
-		newest := h.commitWithStallMark(h.commitWithStallMark(beforeStall, true), true)
+		beforeStall := h.commitWithStallMark(h.run(newSpec(2)), true, false) // Its wait has ended.
+		newest := h.commitWithStallMark(h.commitWithStallMark(beforeStall, true, false), true, true)
 		if err := h.update(newest, &gangpb.UpdateJobRequest{Resume: true, IsBeforeStall: true}); status.Code(err) != codes.FailedPrecondition {
 			t.Errorf("resuming a running job from before its stall returned %v, expected a refusal", err)
 		}
@@ -40,7 +40,7 @@ func TestJobResumesFromBeforeItsStallOnlyOnRequest(t *testing.T) {
 
 func TestProgressFreesTheCheckpointFromBeforeAStall(t *testing.T) {
 	h := newHarness(t, 2)
-	job := h.commitWithStallMark(h.commitWithStallMark(h.run(newSpec(2)), true), false)
+	job := h.commitWithStallMark(h.commitWithStallMark(h.run(newSpec(2)), true, false), false, false)
 	if count := len(job.ListCheckpoints()); count != 1 {
 		t.Errorf("the job keeps %d checkpoints, expected 1", count)
 	}

@@ -121,6 +121,7 @@ func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer spars
 	}
 	for index, state := range listMemberStates(saved.state) {
 		m := r.members[index]
+		state.MpiPhase = int32(m.waits.getPhase(m.timing.ReadCallState()))
 		state.ExitCode, state.WasOomKilled = r.getExitCode(m), r.wasOOMKilled(m)
 		tasks.Go(func() error { return m.channels.capture(ctx, r.ctx, files, state) })
 	}
