@@ -324,6 +324,8 @@ type JobSpec struct {
 	HasLiveWorkingDirectory bool `protobuf:"varint,860,opt,name=has_live_working_directory,json=hasLiveWorkingDirectory" json:"has_live_working_directory,omitempty"`
 	// Directories in roots with a live base that ranks see read-only, as their hosts have them: installed software, and mounts.
 	HostTrees []string `protobuf:"bytes,861,rep,name=host_trees,json=hostTrees" json:"host_trees,omitempty"`
+	// What the submission asks to write in the roots that every job has. A successor asks for it too.
+	WrittenPaths []string `protobuf:"bytes,862,rep,name=written_paths,json=writtenPaths" json:"written_paths,omitempty"`
 	// Set if sbatch submitted the job.
 	Slurm *SlurmJob `protobuf:"bytes,770,opt,name=slurm" json:"slurm,omitempty"`
 	// The job does not start before this time.
@@ -625,6 +627,13 @@ func (x *JobSpec) GetHasLiveWorkingDirectory() bool {
 func (x *JobSpec) GetHostTrees() []string {
 	if x != nil {
 		return x.HostTrees
+	}
+	return nil
+}
+
+func (x *JobSpec) GetWrittenPaths() []string {
+	if x != nil {
+		return x.WrittenPaths
 	}
 	return nil
 }
@@ -2866,7 +2875,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x89\x0f\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaf\x0f\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2910,7 +2919,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\x12<\n" +
 	"\x1ahas_live_working_directory\x18\xdc\x06 \x01(\bR\x17hasLiveWorkingDirectory\x12\x1e\n" +
 	"\n" +
-	"host_trees\x18\xdd\x06 \x03(\tR\thostTrees\x12(\n" +
+	"host_trees\x18\xdd\x06 \x03(\tR\thostTrees\x12$\n" +
+	"\rwritten_paths\x18\xde\x06 \x03(\tR\fwrittenPaths\x12(\n" +
 	"\x05slurm\x18\x82\x06 \x01(\v2\x11.gang.v1.SlurmJobR\x05slurm\x12:\n" +
 	"\n" +
 	"begin_time\x18\x83\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tbeginTime\x127\n" +

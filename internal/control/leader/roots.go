@@ -15,8 +15,14 @@ func validateRoots(spec *gangpb.JobSpec) error {
 	if len(spec.GetRoots()) > dirformat.MaxRootCount {
 		return fmt.Errorf("it has %d roots, above the limit of %d", len(spec.GetRoots()), dirformat.MaxRootCount)
 	}
+	names := slices.Concat(spec.GetHostTrees(), spec.GetWrittenPaths())
+	if len(names) > 2*dirformat.MaxRootCount {
+		return fmt.Errorf("it has %d host trees and written paths, above the limit of %d", len(names), 2*dirformat.MaxRootCount)
+	}
 	for _, root := range spec.GetRoots() {
-		name := root.GetPath()
+		names = append(names, root.GetPath())
+	}
+	for _, name := range names {
 		if !path.IsAbs(name) || name != path.Clean(name) || containsNUL(name) {
 			return fmt.Errorf("root %q is not a clean, absolute path", name)
 		}
@@ -35,6 +41,9 @@ func (c *Core) listDependencyPaths(spec *gangpb.JobSpec) (roots, outputDirectori
 		if earlier := c.jobsByID[dependency.GetJob()]; !dependency.GetIsOrderOnly() && (earlier.GetState() != stateSucceeded || earlier.GetHasUnfetchedOutput()) {
 			for _, root := range earlier.GetSpec().GetRoots() {
 				isRoot[root.GetPath()] = true
+			}
+			for _, name := range earlier.GetSpec().GetWrittenPaths() {
+				isRoot[name] = true
 			}
 			if directory := getRealOutputDirectory(earlier.GetSpec()); directory != "" {
 				isOutputDirectory[directory] = true
