@@ -131,14 +131,24 @@ func openVM(pid int, previousScanTime time.Time) *observedVM {
 	if parentGuestPID, _ := readGuestPID(parentPID); guestPID < sandbox.MainPID || parentGuestPID != 1 {
 		return nil
 	}
+	mainDirectory, err := os.Readlink(fmt.Sprintf("/proc/%d/root%s", parentPID, guest.MainProcessPath))
+	if err != nil && hasExited(parentPID) {
+		// The kernel is killing the VM, and its main process cannot be told from a member.
+		return nil
+	}
 	statFile, err := os.Open(fmt.Sprintf("/proc/%d/stat", pid))
 	if err != nil {
 		return nil
 	}
 	mainPID := sandbox.MainPID
-	mainDirectory, _ := os.Readlink(fmt.Sprintf("/proc/%d/root%s", parentPID, guest.MainProcessPath))
 	_, _ = fmt.Sscanf(mainDirectory, "/proc/%d", &mainPID) // A batch job has no such link.
 	return &observedVM{statFile: statFile, takesSlot: guestPID != sandbox.GetMemberPID(mainPID, 0), step: -1, blankTime: previousScanTime}
+}
+
+// hasExited is true from the moment at which an exiting process drops its root directory.
+func hasExited(pid int) bool {
+	_, err := os.Readlink(fmt.Sprintf("/proc/%d/root", pid))
+	return err != nil
 }
 
 // sampleVM records a change of the VM's step, and reports whether the VM still exists.
