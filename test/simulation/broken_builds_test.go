@@ -109,8 +109,11 @@ var brokenWaits = []brokenBuild{
 	{"evict a coordinator that its job reaches", "needless rollback|.* passed without a step", []mutation.Substitution{
 		{File: leaderDirectory + "indirect_probe.go", Old: "h.liveness.probedAt = c.uptime", New: ""},
 	}},
-	{"let the survivors run", "wait: a survivor runs", []mutation.Substitution{
+	{"let the survivors run", "wait: a rank runs", []mutation.Substitution{
 		{File: coordinatorDirectory + "outage.go", Old: "isPaused := c.isInOutage()", New: "isPaused := false"},
+	}},
+	{"let the ranks of a silent host run", "wait: a rank runs", []mutation.Substitution{
+		{File: sequencerDirectory + "hold.go", Old: "= lacksPeer, lacksPeer", New: "= lacksPeer, false"},
 	}},
 	{"never resume the survivors", ".* passed without a step", []mutation.Substitution{
 		{File: coordinatorDirectory + "outage.go", Old: "sent.isPaused != isPaused ||", New: "isPaused && !sent.isPaused ||"},

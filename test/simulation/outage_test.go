@@ -211,19 +211,43 @@ func TestWaitEqualsTheCostOfTheRollback(t *testing.T) {
 	})
 }
 
-func TestSurvivorsPauseDuringTheWait(t *testing.T) {
+func TestRanksPauseDuringTheWait(t *testing.T) {
 	runOutageScenario(t, 3, maxWait, 0, func(s *scenario) {
-		victim := s.getPeer()
+		victim := drawElement(&s.engine, []*host{s.getPeer(), s.getCoordinator()})
 		s.isolateHosts(30*time.Second, victim)
-		s.runFor(5 * time.Second)
-		if slices.ContainsFunc(s.listRanks(), func(r *rank) bool { return r.isRunning && r.host != victim }) {
-			s.reportViolation("wait: a survivor runs")
-		}
+		s.runPausedFor(5 * time.Second)
 		if state := s.getHostView(victim).GetState(); state != gangpb.HostState_HOST_STATE_SUSPECTED || s.getHostView(victim).GetReservedCpusUsed() != 1 {
 			s.reportViolation("wait: the silent host is %v, expected a suspected host with its slot", s.getHostView(victim))
 		}
 		s.runFor(30 * time.Second)
 		s.expectCount(gangpb.EventHostSuspected, 1)
+		s.expectCount(gangpb.EventHostReturned, 1)
+		s.expectCount(gangpb.EventHostFailed, 0)
+	})
+}
+
+// Only the two ends of a broken link know of it.
+func TestCoordinatorPausesTheOtherRanks(t *testing.T) {
+	runOutageScenario(t, 3, maxWait, 0, func(s *scenario) {
+		outages["link between peers"](s, 30*time.Second)
+		s.runPausedFor(5 * time.Second)
+	})
+}
+
+// runPausedFor lets duration pass, after which no rank may run.
+func (s *scenario) runPausedFor(duration time.Duration) {
+	if s.runFor(duration); slices.ContainsFunc(s.listRanks(), func(r *rank) bool { return r.isRunning }) {
+		s.reportViolation("wait: a rank runs")
+	}
+}
+
+func TestHostThatAnswersPingsIsNotEvictedByANewLeader(t *testing.T) {
+	runOutageScenario(t, 3, 5*time.Second, 0, func(s *scenario) {
+		_, _, idle := s.getHosts()
+		// It waits for its previous leader for as long as an overload had extended its timeout.
+		idle[0].agent.failureTimeout.Set(liveness.DefaultTimeout, liveness.MaxFactor*liveness.DefaultTimeout)
+		s.stopLeader(true, 0)
+		s.runFor(30 * time.Second)
 		s.expectCount(gangpb.EventHostReturned, 1)
 		s.expectCount(gangpb.EventHostFailed, 0)
 	})

@@ -37,7 +37,8 @@ type worker struct {
 	output  []rankOutput
 	failure *workerpb.Failure
 	// reachedTimes is, by node index, when each host last answered a probe.
-	reachedTimes [maxHostCount + 1]time.Duration
+	reachedTimes     [maxHostCount + 1]time.Duration
+	unreachableHosts []string
 }
 
 type operation struct {
@@ -157,6 +158,7 @@ func (a *agent) findOrCreateWorker(target incarnation) *worker {
 			for _, r := range w.members {
 				r.runStep()
 			}
+			w.probePeers()
 			return !w.isClosed
 		})
 	}
@@ -213,13 +215,20 @@ func (a *agent) buildReport(target incarnation) *workerpb.Report {
 	if workAtRisk, remaining, hasRanks := w.sequencer.GetWorkAtRisk(a.getTime()); hasRanks {
 		report.Held, report.WorkAtRisk = remaining <= 0, durationpb.New(workAtRisk)
 	}
+	report.UnreachableHosts = w.unreachableHosts
+	return report
+}
+
+// probePeers models the probes of package vnet.
+func (w *worker) probePeers() {
+	w.unreachableHosts = nil
 	for _, placement := range w.description.GetRanks() {
-		peer := a.hostsByName[placement.Host]
-		if a.isReachable(&a.host.node, &peer.node) || w.reachedTimes[peer.index] == 0 {
-			w.reachedTimes[peer.index] = a.now
-		} else if a.now-w.reachedTimes[peer.index] > a.failureTimeout.Get() {
-			report.UnreachableHosts = append(report.UnreachableHosts, peer.name)
+		peer := w.hostsByName[placement.Host]
+		if w.isReachable(&w.host.node, &peer.node) || w.reachedTimes[peer.index] == 0 {
+			w.reachedTimes[peer.index] = w.now
+		} else if w.now-w.reachedTimes[peer.index] > w.failureTimeout.Get() {
+			w.unreachableHosts = append(w.unreachableHosts, peer.name)
 		}
 	}
-	return report
+	w.apply(w.sequencer.SetLacksPeer(w.getTime(), len(w.unreachableHosts) > 0))
 }

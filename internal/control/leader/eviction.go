@@ -243,7 +243,7 @@ func (c *Core) endWait(j *job) {
 // isEvictionDue reports whether nothing is gained by waiting for the suspected host h.
 func (c *Core) isEvictionDue(h *host) bool {
 	for _, j := range h.jobs {
-		if j.runsOn(h.name) {
+		if !slices.Contains(j.GetMigration().ListDestinations(), h.name) || j.runsOn(h.name) {
 			return false
 		}
 	}
@@ -251,7 +251,8 @@ func (c *Core) isEvictionDue(h *host) bool {
 	case len(h.jobs) > 0:
 		// It is the destination of a migration. The coordinator aborts that, unless it has moved the ranks already.
 		return c.hasReached(h.liveness.reportedAt + c.detector.limits.Final)
-	case c.mayBeIsolated() && !h.liveness.isAbandoned:
+	case !h.liveness.isAbandoned && (c.mayBeIsolated() || c.uptime-h.liveness.heardAt < c.detector.timeouts.Failure):
+		// A host that answers pings may still be waiting for the previous leader, with a timeout that an overload had extended.
 		return c.hasReached(h.liveness.reportedAt + c.detector.limits.Max)
 	default:
 		return true

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/cadence"
+	"github.com/gang-cluster/gang/internal/host/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
@@ -71,7 +72,9 @@ func (j *job) buildReport() *workerpb.Report {
 	}
 	j.mu.Unlock()
 	if group != nil {
-		report.UnreachableHosts = append(group.ListUnreachableHosts(), j.volumeLinks.listUnreachableHosts()...)
+		peers := group.ListUnreachableHosts()
+		j.apply(func(now time.Time) sequencer.Effects { return j.sequencer.SetLacksPeer(now, len(peers) > 0) })
+		report.UnreachableHosts = append(peers, j.volumeLinks.listUnreachableHosts()...)
 		report.MayOverflowStaging = group.GetStagingMemory().mayOverflow()
 	}
 	return report

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/protocol/guard"
@@ -28,12 +29,28 @@ func (s *Sequencer) GetHoldClock() guard.HoldClock {
 type outagePause struct {
 	sequence uint64
 	isActive bool
+	// lacksPeer is the newest value of SetLacksPeer. isSelfImposed is the pause that follows from it.
+	lacksPeer, isSelfImposed bool
 }
 
 func (p *outagePause) update(sequence uint64, isActive bool) {
 	if sequence >= p.sequence {
-		*p = outagePause{sequence, isActive}
+		p.sequence, p.isActive = sequence, isActive
 	}
+}
+
+// isInForce is false for good once the ranks are being stopped, which sets the highest sequence.
+func (p *outagePause) isInForce() bool {
+	return p.isActive || p.isSelfImposed && p.sequence != math.MaxUint64
+}
+
+// SetLacksPeer pauses the ranks while this host cannot reach another of the job. The coordinator would do so
+// too, but its command does not arrive if it is on the other side of the outage.
+func (s *Sequencer) SetLacksPeer(now time.Time, lacksPeer bool) Effects {
+	if s.now = now; lacksPeer != s.outagePause.lacksPeer {
+		s.outagePause.lacksPeer, s.outagePause.isSelfImposed = lacksPeer, lacksPeer
+	}
+	return s.advance()
 }
 
 // RecordHalt stops the hold clock although freeze, an action of the hold, has not completed: no rank can
@@ -47,7 +64,7 @@ func (s *Sequencer) RecordHalt(now time.Time, freeze *Action) Effects {
 
 // abandonOutagePause lets the ranks run on after a freeze has failed that the hold did not require.
 func (s *Sequencer) abandonOutagePause() {
-	s.outagePause.isActive = false
+	s.outagePause.isActive, s.outagePause.isSelfImposed = false, false
 	if s.isPaused {
 		s.clock.Start(s.now)
 	} else {
@@ -60,7 +77,7 @@ func (s *Sequencer) hasTimeLeft() bool {
 }
 
 func (s *Sequencer) mayRun() bool {
-	return s.hasTimeLeft() && !s.outagePause.isActive
+	return s.hasTimeLeft() && !s.outagePause.isInForce()
 }
 
 func (s *Sequencer) canHold() bool {
