@@ -18,6 +18,7 @@ func (r *Rank) ReadStacks(ctx context.Context) (results []*gangpb.RankStacks) {
 	err := vm.ErrExited
 	if r.IsRunning() {
 		stacks, err = r.getMachine().ReadStacks(ctx)
+		stacks = slices.DeleteFunc(stacks, r.isOwnProcess)
 	}
 	for _, m := range r.members {
 		result := &gangpb.RankStacks{Rank: uint32(m.rank)}
@@ -36,6 +37,11 @@ func (r *Rank) ReadStacks(ctx context.Context) (results []*gangpb.RankStacks) {
 		result.Threads = append(result.Threads, thread)
 	}
 	return results
+}
+
+// isOwnProcess reports whether stack is that of the placeholder of a shared VM, or of a slot's server or launcher.
+func (r *Rank) isOwnProcess(stack vm.ThreadStack) bool {
+	return r.isShared() && stack.PID == r.getMachine().GetPID() || r.getSpec().RunsOnce && stack.Program == "gang"
 }
 
 type mappedFile struct{ device, inode uint64 }

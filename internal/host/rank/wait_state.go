@@ -19,8 +19,9 @@ import (
 const (
 	// inspectionInterval separates the readings of /proc and of the sockets of a rank that stays in one MPI call.
 	inspectionInterval = 2 * time.Second
-	// maxIdleCPUShare is what the threads of an idle rank may use, apart from the one that polls in MPI.
-	maxIdleCPUShare = 0.05
+	// maxIdleShare is the share of time in which an idle rank may wait for the job directory, or run threads besides the one that polls in MPI.
+	maxIdleShare          = 0.05
+	maxIdleBytesPerSecond = 32 << 10
 	// A thread that polls spends at least minPollingSystemShare of its CPU time in the kernel.
 	minPollingSystemShare = 0.05
 	ticksPerSecond        = 100
@@ -37,17 +38,22 @@ type inspection struct {
 	blockMark     uint64
 	// userTicks and systemTicks are those of the MPI process's main thread, and otherTicks the CPU time of all other threads.
 	userTicks, systemTicks, otherTicks int64
-	// transferMark changes when the rank's streams or file calls move data.
-	transferMark     uint64
+	// streamMark changes when the rank's streams move data.
+	streamMark uint64
+	// A checkpoint adds a little to fileBytes and directoryWait.
+	fileBytes        int64
+	directoryWait    time.Duration
 	hasBytesInFlight bool
 }
 
 // showsWork reports whether the rank has moved data or computed since previous.
 func (i inspection) showsWork(previous inspection, phase guest.Phase) bool {
-	idleTicks := int64(maxIdleCPUShare * i.time.Sub(previous.time).Seconds() * ticksPerSecond)
+	elapsedSeconds := i.time.Sub(previous.time).Seconds()
+	idleTicks := int64(maxIdleShare * elapsedSeconds * ticksPerSecond)
+	usesFiles := float64(i.fileBytes-previous.fileBytes) > maxIdleBytesPerSecond*elapsedSeconds || (i.directoryWait-previous.directoryWait).Seconds() > maxIdleShare*elapsedSeconds
 	userTicks, systemTicks := i.userTicks-previous.userTicks, i.systemTicks-previous.systemTicks
 	isPolling := i.blockMark != previous.blockMark || float64(systemTicks) >= minPollingSystemShare*float64(userTicks)
-	return i.transferMark != previous.transferMark || i.hasBytesInFlight || i.otherTicks-previous.otherTicks > idleTicks ||
+	return usesFiles || i.streamMark != previous.streamMark || i.hasBytesInFlight || i.otherTicks-previous.otherTicks > idleTicks ||
 		phase == guest.PhaseInsideMPI && userTicks > 0 && !isPolling
 }
 
@@ -104,8 +110,8 @@ func (r *Rank) addWaitState(m *member, pid int, sample *stragglerpb.RankSample) 
 	sample.MemoryBytes = m.memoryBytes.Load()
 	sample.WaitState = m.waits.update(time.Now(), m.timing.ReadCallState(), r.getSpec().RunsOnce, func() inspection {
 		result := m.inspectProcesses(pid)
-		result.transferMark, result.hasBytesInFlight = r.endpoint.ReadTransferState()
-		result.transferMark += uint64(sample.FileBytes + sample.DirectoryWaitNanoseconds)
+		result.streamMark, result.hasBytesInFlight = r.endpoint.ReadTransferState()
+		result.fileBytes, result.directoryWait = sample.FileBytes, time.Duration(sample.DirectoryWaitNanoseconds)
 		return result
 	})
 }

@@ -15,6 +15,8 @@ func TestWaitState(t *testing.T) {
 		// These are added for each inspection interval.
 		callCount, blockCount, byteCount   uint64
 		userTicks, systemTicks, otherTicks int64
+		fileBytes                          int64
+		directoryWait                      time.Duration
 		hasBytesInFlight                   bool
 		expected                           stragglerpb.WaitState
 	}{
@@ -33,6 +35,9 @@ func TestWaitState(t *testing.T) {
 		"has left the restored call":  {phase: guest.PhaseComputing, restoredPhase: guest.PhaseInsideMPI},
 		"completes calls":             {phase: guest.PhaseInsideMPI, callCount: 1, blockCount: 1},
 		"receives a long message":     {phase: guest.PhaseInsideMPI, blockCount: 1, byteCount: 1},
+		"is checkpointed in a call":   {phase: guest.PhaseInsideMPI, blockCount: 1, fileBytes: 4096, directoryWait: time.Millisecond, expected: waitWaiting},
+		"writes with MPI-IO":          {phase: guest.PhaseInsideMPI, fileBytes: 1 << 20},
+		"waits for a slow write":      {phase: guest.PhaseInsideMPI, directoryWait: time.Second},
 		"retransmits":                 {phase: guest.PhaseInsideMPI, blockCount: 1, hasBytesInFlight: true},
 		"computes in another thread":  {phase: guest.PhaseInsideMPI, blockCount: 1, otherTicks: 100},
 		"computes in a reduction":     {phase: guest.PhaseInsideMPI, userTicks: 199, systemTicks: 1},
@@ -44,7 +49,7 @@ func TestWaitState(t *testing.T) {
 			call := guest.CallState{Phase: test.phase, CallMark: uint64(round) * test.callCount, BlockMark: uint64(round) * test.blockCount}
 			actual = tracker.update(time.Unix(1, 0).Add(time.Duration(round)*inspectionInterval), call, test.hasSteps, func() inspection {
 				return inspection{
-					hasMPIProcess: !test.hasNoProcess, transferMark: uint64(round) * test.byteCount, hasBytesInFlight: test.hasBytesInFlight,
+					hasMPIProcess: !test.hasNoProcess, fileBytes: round * test.fileBytes, directoryWait: time.Duration(round) * test.directoryWait, streamMark: uint64(round) * test.byteCount, hasBytesInFlight: test.hasBytesInFlight,
 					userTicks: round * test.userTicks, systemTicks: round * test.systemTicks, otherTicks: round * test.otherTicks,
 				}
 			})
