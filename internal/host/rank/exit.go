@@ -136,6 +136,9 @@ func (r *Rank) markStopping() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.stopping = true
+	if r.machine != nil {
+		r.endpoint.GetOutbound().Stop()
+	}
 }
 
 func (r *Rank) isStopping() bool {

@@ -29,7 +29,6 @@ type launch struct {
 	// name is that of the launcher, for messages.
 	name       string
 	allocation Allocation
-	network    network
 	caller     launcher.Caller
 	attributes processAttributes
 	streams    [3]*os.File
@@ -48,7 +47,7 @@ func runLauncher(allocation Allocation, name string, dialect launcher.Dialect, a
 		return 1, fmt.Errorf("get the working directory: %w", err)
 	}
 	l := &launch{
-		name: name, allocation: allocation, network: virtualNetwork{}, attributes: readInheritedAttributes(),
+		name: name, allocation: allocation, attributes: readInheritedAttributes(),
 		caller:  launcher.Caller{Layout: allocation.Layout, Directory: directory, Environment: os.Environ(), ReadFile: os.ReadFile},
 		streams: [3]*os.File{os.Stdin, os.Stdout, os.Stderr}, signals: signals,
 	}
@@ -78,7 +77,7 @@ func (l *launch) run(dialect launcher.Dialect, arguments []string) (exitCode int
 	}
 	// A step that a task starts would wait for that task.
 	step.Request.Overlaps = step.Request.Overlaps || launcher.GetVariable(l.caller.Environment, pmiAddressVariable) != ""
-	conn, err := dial(l.network.getAddress(0, leasePort))
+	conn, err := dial(getNodeAddress(0, leasePort))
 	if err != nil {
 		return 1, fmt.Errorf("the job's script has ended, so no step can start; end the script with `wait`: %w", err)
 	}
@@ -155,7 +154,7 @@ func (r *runningStep) connectServers(taskSlots []int) error {
 	dialers.SetLimit(parallelDialCount)
 	for rank, slot := range taskSlots {
 		dialers.Go(func() (err error) {
-			if r.conns[rank], err = dial(getServerAddress(r.network, r.allocation.Layout, slot)); err != nil {
+			if r.conns[rank], err = dial(getServerAddress(r.allocation.Layout, slot)); err != nil {
 				return fmt.Errorf("connect to slot %d: %w", slot, err)
 			}
 			return nil

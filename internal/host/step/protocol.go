@@ -103,19 +103,12 @@ func (c *connection) receive(message any) error { return c.decoder.Decode(messag
 
 func (c *connection) close() { _ = c.file.Close() }
 
-// network locates the ports of an allocation.
-type network interface {
-	getAddress(node int, port uint16) unix.Sockaddr
+func getNodeAddress(node, port int) unix.Sockaddr {
+	return &unix.SockaddrInet4{Addr: vnet.GetRankAddress(node).As4(), Port: port}
 }
 
-type virtualNetwork struct{}
-
-func (virtualNetwork) getAddress(node int, port uint16) unix.Sockaddr {
-	return &unix.SockaddrInet4{Addr: vnet.GetRankAddress(node).As4(), Port: int(port)}
-}
-
-func getServerAddress(n network, layout slots.Layout, slot int) unix.Sockaddr {
-	return n.getAddress(slot/layout.SlotsPerNode, uint16(firstServerPort+slot%layout.SlotsPerNode))
+func getServerAddress(layout slots.Layout, slot int) unix.Sockaddr {
+	return getNodeAddress(slot/layout.SlotsPerNode, firstServerPort+slot%layout.SlotsPerNode)
 }
 
 func openSocket(address unix.Sockaddr, flags int) (int, error) {

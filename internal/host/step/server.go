@@ -43,7 +43,7 @@ func runServer(allocation Allocation, slot int, script []string) error {
 	signal.Notify(terminations, syscall.SIGTERM)
 
 	s := &server{timingPath: guest.GetTimingPath(slot % allocation.SlotsPerNode), stopped: make(chan struct{})}
-	if _, err := listen(getServerAddress(virtualNetwork{}, allocation.Layout, slot), s.serve); err != nil {
+	if _, err := listen(getServerAddress(allocation.Layout, slot), s.serve); err != nil {
 		return fmt.Errorf("listen in slot %d: %w", slot, err)
 	}
 	var status syscall.WaitStatus
@@ -77,7 +77,7 @@ func (s *server) serve(descriptor int) {
 // runScript returns the script's status once the job needs its slots no longer. That stops the other servers.
 func runScript(layout slots.Layout, script []string, terminations <-chan os.Signal) (syscall.WaitStatus, error) {
 	leases := &leaseServer{table: slots.NewTable(layout)}
-	if _, err := listen(virtualNetwork{}.getAddress(0, leasePort), leases.serve); err != nil {
+	if _, err := listen(getNodeAddress(0, leasePort), leases.serve); err != nil {
 		return 0, fmt.Errorf("listen for steps: %w", err)
 	}
 	conns, err := connectServers(layout)
@@ -111,7 +111,7 @@ func connectServers(layout slots.Layout) ([]*connection, error) {
 	dialers.SetLimit(parallelDialCount)
 	for index := range conns {
 		dialers.Go(func() (err error) {
-			address := getServerAddress(virtualNetwork{}, layout, index+1)
+			address := getServerAddress(layout, index+1)
 			for conns[index], err = dial(address); errors.Is(err, unix.ECONNREFUSED); conns[index], err = dial(address) {
 				time.Sleep(pollInterval)
 			}

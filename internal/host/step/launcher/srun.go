@@ -159,8 +159,8 @@ func (p *srunParser) listOptions(c *srunComponent) []option {
 		newTextOption("export", &c.export),
 		newSwitch("multi-prog", func() { c.isMultiProgram = true }),
 
-		newTextOption("o output", &p.outputPath),
-		newTextOption("e error", &p.errorPath),
+		newOutputOption("o output", &p.outputPath),
+		newOutputOption("e error", &p.errorPath),
 		newValueOption("i input", p.setInput),
 		newValueOption("open-mode", func(value string) error {
 			if value == "" || !strings.HasPrefix("append", value) && !strings.HasPrefix("truncate", value) {
@@ -194,6 +194,16 @@ func (p *srunParser) listOptions(c *srunComponent) []option {
 		{names: "cpu-bind cpu_bind mem-bind mem_bind hint m distribution mem mem-per-cpu het-group J job-name A account p partition q qos C constraint " +
 			"comment wckey reservation threads-per-core ntasks-per-core ntasks-per-socket cpu-freq network", valueCount: 1},
 	}
+}
+
+func newOutputOption(names string, path *string) option {
+	return newValueOption(names, func(value string) error {
+		if _, err := strconv.ParseUint(value, 10, 32); err == nil {
+			return fmt.Errorf("the output of task %s alone cannot be selected; write ./%[1]s for a file", value)
+		}
+		*path = value
+		return nil
+	})
 }
 
 func (c *srunComponent) setNodeCounts(value string) (err error) {
