@@ -236,6 +236,7 @@ func (c *Coordinator) describeJob() *gangpb.Job {
 	return proto.CloneOf(&gangpb.Job{
 		Id: c.job.Id, Spec: c.job.Spec, Owner: c.job.Owner, Incarnation: c.job.Incarnation, Ranks: c.job.Ranks,
 		Coordinator: c.job.Coordinator, NetworkSecret: c.job.NetworkSecret, Addresses: c.job.Addresses,
+		Number: c.job.Number, OutboundNetworks: c.job.OutboundNetworks,
 	})
 }
 

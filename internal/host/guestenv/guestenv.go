@@ -14,6 +14,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/runtime/vnet"
 )
 
 // Exit codes of a job whose program did not start, as in a shell.
@@ -39,6 +40,9 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		Mounts:            listRootMounts(job.Spec, source),
 	}
 	config.ListHiddenPaths = func() []string { return listNodePaths(time.Now().Add(-nodePathsLifetime)) }
+	if job.HasOutboundDestinations() {
+		config.ResolverConfiguration = vnet.ResolverConfiguration
+	}
 	config.SecretPaths = slices.Concat(job.Spec.SecretPaths, listHomeSecrets(config.HomeDirectory, config.UserEntry))
 	for _, entry := range job.Spec.PathEntries {
 		config.PathEntries = append(config.PathEntries, sandbox.PathEntry{Path: entry.GetPath(), SymlinkTarget: entry.GetSymlinkTarget()})

@@ -104,3 +104,12 @@ func (r *Rank) signalSlot(machine *vm.VM, m *member, signal syscall.Signal, targ
 		_ = syscall.Kill(pid, signal) // It may have exited.
 	}
 }
+
+// findProgramPID returns the host PID of rank 0's program, which in an allocation is the script.
+func (r *Rank) findProgramPID() int {
+	pid := int(r.ListPIDs()[0])
+	if r.getSpec().RunsOnce {
+		return append(step.ListSlotProcesses(pid).Script, pid)[0]
+	}
+	return pid
+}

@@ -27,7 +27,7 @@ const (
 func (r *Rank) newStdinWaitCheck(pipeInode uint64) func() {
 	var wait stdinWait
 	return func() {
-		isBlocked, cpuTicks := inspectStdinReaders(int(r.ListPIDs()[0]), pipeInode)
+		isBlocked, cpuTicks := inspectStdinReaders(r.findProgramPID(), pipeInode)
 		if wait.addSample(time.Now(), isBlocked, cpuTicks) >= stdinClientTimeout {
 			r.group.config.OnFailure(stepfailure.New(workerpb.Fatal, fmt.Errorf(
 				"rank 0 has waited %v for standard input, but the `gang run` that supplied it is gone; redirect standard input from a file", stdinClientTimeout)))

@@ -43,6 +43,8 @@ type Config struct {
 	Address netip.Addr
 	// HostEntries holds further lines of /etc/hosts.
 	HostEntries string
+	// ResolverConfiguration, if set, replaces the contents of /etc/resolv.conf.
+	ResolverConfiguration string
 	// UID and GID are the guest's identity, on the host and inside. If the caller's user namespace
 	// maps a single ID, the host identity is the caller's.
 	UID, GID uint32

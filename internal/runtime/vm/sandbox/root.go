@@ -144,9 +144,18 @@ func generateNameDatabases(m *mounter, config *Config) error {
 	return errors.Join(
 		replaceFile(m, "/etc/hosts", hosts+config.HostEntries),
 		replaceHostID(m, config.Address),
+		replaceResolverConfiguration(m, config.ResolverConfiguration),
 		addMissingEntry(m, "/etc/passwd", config.UID, cmp.Or(config.UserEntry, fmt.Sprintf("user%d:x:%[1]d:%d::%s:/bin/sh", config.UID, config.GID, cmp.Or(config.HomeDirectory, "/tmp")))),
 		addMissingEntry(m, "/etc/group", config.GID, cmp.Or(config.GroupEntry, fmt.Sprintf("group%d:x:%[1]d:", config.GID))),
 	)
+}
+
+// replaceResolverConfiguration follows a link, as systemd makes. Without the file, resolvers ask the loopback address.
+func replaceResolverConfiguration(m *mounter, contents string) error {
+	if path, _ := filepath.EvalSymlinks("/etc/resolv.conf"); path != "" && contents != "" {
+		return replaceFile(m, path, contents)
+	}
+	return nil
 }
 
 // replaceHostID makes gethostid return what glibc derives from address on a host without /etc/hostid.
