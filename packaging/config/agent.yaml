@@ -16,6 +16,13 @@ join_token_file: /etc/gang/token
 # The two copies of a checkpoint go to different racks.
 #rack: r12
 
+# A shell command whose failure quarantines the host, with its output as the reason.
+#health_check: mountpoint -q /data
+#health_check_interval: 10s
+
+# How long a stop waits until the host's MPI jobs are moved or saved. Keep it below TimeoutStopSec of the unit.
+#stop_timeout: 10m
+
 # Prometheus metrics, without authentication.
 #metrics_listen: ":7412"
 #log_format: json

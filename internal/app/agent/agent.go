@@ -25,6 +25,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/transport"
 	"github.com/gang-cluster/gang/internal/control/witness"
 	"github.com/gang-cluster/gang/internal/host/batch"
+	"github.com/gang-cluster/gang/internal/host/health"
 	"github.com/gang-cluster/gang/internal/host/rank"
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/host/zone"
@@ -63,6 +64,8 @@ type agent struct {
 	events       *eventPublisher
 	retention    *retentionQueue
 	witness      *witness.Host
+	health       healthMonitor
+	stop         stopState
 	reportReady  func()
 	// lastReport is kept for the metrics. leaderContactTime is that of the last directive, or nil.
 	lastReport        atomic.Pointer[gangpb.HostReport]
@@ -71,14 +74,16 @@ type agent struct {
 	clusterID string
 }
 
-// Run runs an agent until ctx ends. It kills the host's VMs before it returns.
-func Run(ctx context.Context, config Config) error {
+// Run runs an agent until stopCtx ends, and then for up to Config.GetStopTimeout. It kills the host's VMs before it returns.
+func Run(stopCtx context.Context, config Config) error {
+	ctx, shutDown := context.WithCancel(context.WithoutCancel(stopCtx))
+	defer shutDown()
 	tasks, ctx := errgroup.WithContext(ctx)
 	a := &agent{config: config, ctx: ctx, reportReady: func() {}}
 	if config.OnReady != nil {
 		a.reportReady = sync.OnceFunc(config.OnReady)
 	}
-	for _, open := range []func() error{a.prepareDirectory, a.openNetwork, a.selectAdvertiseHost, a.openPeerConnections, a.openZones, a.openStore, a.openWorker, a.openBatchRunner, a.describeHost} {
+	for _, open := range []func() error{a.prepareDirectory, a.openHealthMonitor, a.openNetwork, a.selectAdvertiseHost, a.openPeerConnections, a.openZones, a.openStore, a.openWorker, a.openBatchRunner, a.describeHost} {
 		if err := open(); err != nil {
 			a.close()
 			return err
@@ -88,7 +93,14 @@ func Run(ctx context.Context, config Config) error {
 		return metrics.AgentState{Description: a.description, Report: a.lastReport.Load(), LeaderContactTime: a.getLeaderContactTime()}
 	})
 	a.serve(tasks)
-	<-ctx.Done()
+	select {
+	case <-ctx.Done():
+	case <-stopCtx.Done():
+		if config.GetStopTimeout != nil {
+			a.handOverJobs(config.GetStopTimeout())
+		}
+	}
+	shutDown()
 	a.close()
 	return tasks.Wait()
 }
@@ -210,7 +222,7 @@ func (a *agent) openWorker() error {
 			ConnectShared: a.connectShared, DialDirectory: a.dialDirectory, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 		}
 		a.onClose(ranks.Network.Close)
-		openGroup = ranks.OpenGroup
+		openGroup, a.health.sampler = ranks.OpenGroup, ranks.Network.NewPathSampler()
 	}
 	a.worker = worker.NewHost(worker.Config{
 		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: cmp.Or[worker.Zones](a.config.Zones, a.zones),
@@ -269,7 +281,7 @@ func (a *agent) serve(tasks *errgroup.Group) {
 	a.onClose(server.Stop)
 	peerServer := a.newPeerServer()
 	calls, blocks, volumes := a.mux.GetListener(transport.ProtocolGRPC), a.mux.GetListener(storeProtocol), a.mux.GetListener(volumeProtocol)
-	probes := a.mux.GetListener(probeProtocol)
+	probes, measurements := a.mux.GetListener(probeProtocol), a.mux.GetListener(linkProtocol)
 	for _, service := range []func() error{
 		func() error { return server.Serve(calls) },
 		func() error { return a.store.Serve(transport.AdaptListener(blocks, transport.NewBulkConn)) },
@@ -282,6 +294,8 @@ func (a *agent) serve(tasks *errgroup.Group) {
 		func() error { return a.events.run(a.ctx) },
 		func() error { return a.retention.run(a.ctx) },
 		func() error { return a.witness.SavePeriodically(a.ctx) },
+		func() error { return health.ServeLinkMeasurements(measurements) },
+		a.monitorHealth,
 		a.runSessions,
 	} {
 		tasks.Go(func() error {

@@ -3,6 +3,7 @@ package agent
 import (
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -38,6 +39,11 @@ type Config struct {
 	StorageBytesPerSecond uint64
 	// HiddenPaths are unreadable for guests, like DataDirectory.
 	HiddenPaths []string
+	// HealthCheck, if set, is a shell command that runs every HealthCheckInterval. Its failure is a fault of the host.
+	HealthCheck         string
+	HealthCheckInterval time.Duration
+	// GetStopTimeout, if set, returns how long a stop waits for the handover of the host's jobs.
+	GetStopTimeout func() time.Duration
 
 	Version string
 	Logger  *slog.Logger

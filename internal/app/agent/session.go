@@ -63,6 +63,7 @@ func (a *agent) runSessions() error {
 func (a *agent) runSession() error {
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
+	defer a.stop.hasSession.Store(false)
 	var watchdog liveness.Watchdog
 	go func() {
 		if watchdog.WaitForSilence(ctx, a.failureTimeout.Get) {
@@ -89,6 +90,7 @@ func (a *agent) runSession() error {
 			a.retention.replace(retentionList{directive.Retention, records})
 		}
 		a.leaderContactTime.Store(new(time.Now()))
+		a.stop.hasSession.Store(true)
 		a.reportReady()
 	}
 }
@@ -119,6 +121,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, records *record
 		}
 		report := &gangpb.HostReport{Load: proto.CloneOf(load), Progress: a.coordinators.getProgress(), HasReportedRecords: records.isComplete.Load()}
 		report.RecordVersions = a.retention.records.versions.takeChanges(ctx, isFirst)
+		report.Health = a.buildHealthReport()
 		for _, id := range a.batch.ListSavingJobs() {
 			report.Progress[id] = &gangpb.JobProgress{IsEnding: true}
 		}
@@ -143,6 +146,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, records *record
 		case <-ctx.Done():
 			return
 		case <-a.retention.records.versions.changed:
+		case <-a.health.changed:
 		case <-cadence.After(heartbeatInterval):
 		}
 	}
@@ -175,6 +179,7 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
 			coordinatedJobs = append(coordinatedJobs, job)
 		}
 	}
+	a.applyHealthDirective(directive, len(batchJobs))
 	// A stale coordinator stops before its ranks, so that it does not report their end as a fault.
 	a.coordinators.stopOthers(coordinatedJobs)
 	a.worker.ExpectRestarts(directive.RestartingJobIds)

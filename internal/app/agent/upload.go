@@ -27,6 +27,10 @@ const maxReplicaAttemptCount = 3
 type uploadStream = grpc.ClientStreamingServer[gangpb.UploadInputRequest, emptypb.Empty]
 
 func (s *jobDataService) UploadInput(stream uploadStream) error {
+	return s.runOnDisk(func() error { return s.receiveInput(stream) })
+}
+
+func (s *jobDataService) receiveInput(stream uploadStream) error {
 	ctx := stream.Context()
 	first, err := stream.Recv()
 	if err != nil {

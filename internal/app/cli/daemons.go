@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -49,7 +51,8 @@ func (a *application) newAgentCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "agent",
 		Short: "Run a host's agent",
-		Long: "Run a host's agent in the foreground, as root. Its VMs die with it.\n\n" +
+		Long: "Run a host's agent in the foreground, as root. Its VMs die with it. On SIGTERM it first has its\n" +
+			"MPI jobs moved or saved; SIGINT stops it at once.\n\n" +
 			"At its first start it exchanges a token from `gang token` for its own credentials.",
 		Example: "  gang agent --managers 10.0.0.1:7400 --join-token-file token\n  gang agent --config /etc/gang/agent.yaml",
 	}
@@ -67,6 +70,9 @@ func (a *application) newAgentCommand() *cobra.Command {
 	addAgentStorageFlags(flags, &agent.StagingMemory, &agent.StorageBandwidth)
 	flags.BoolVar(&agent.SharedCPUs, "shared-cpus", false, "other agents use the same CPUs, so none is exclusive")
 	flags.StringArrayVar(&agent.HiddenPaths, "hide", nil, "`path` that jobs must not read, besides the data directory (repeatable)")
+	addHealthCheckFlags(flags, &agent.HealthCheck, &agent.HealthCheckInterval)
+	agent.StopTimeout = config.Duration(daemon.DefaultStopTimeout)
+	flags.Var(&agent.StopTimeout, "stop-timeout", "longest time for which SIGTERM waits until the host's MPI jobs are moved or saved")
 	flags.BoolVar(&agent.CleanUp, "clean-up", false, "remove the zones of an agent that has died, and exit")
 	return a.completeDaemonCommand(command, &agent.Process, func(ctx context.Context, configPath string) error {
 		secretPaths := append(agent.HiddenPaths, configPath, agent.JoinTokenFile)
@@ -80,8 +86,14 @@ func (a *application) newAgentCommand() *cobra.Command {
 				agent.HiddenPaths = append(agent.HiddenPaths, absolute)
 			}
 		}
+		agent.IsStopImmediate = func() bool { return errors.Is(context.Cause(ctx), interruption{syscall.SIGINT}) }
 		return agent.Run(ctx)
 	})
+}
+
+func addHealthCheckFlags(flags *pflag.FlagSet, command *string, interval *config.Duration) {
+	flags.StringVar(command, "health-check", "", "shell `command` that runs periodically, with the host's name in GANG_HOST; its failure quarantines the host")
+	flags.Var(interval, "health-check-interval", "period of --health-check (default 10s)")
 }
 
 func addAgentStorageFlags(flags *pflag.FlagSet, stagingMemory, storageBandwidth *config.Size) {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/app/agent"
@@ -19,6 +20,9 @@ import (
 	"github.com/gang-cluster/gang/internal/host/zone"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 )
+
+// DefaultStopTimeout is below TimeoutStopSec of the systemd unit.
+const DefaultStopTimeout = 10 * time.Minute
 
 // Agent holds the settings of `gang agent`. Zero values select defaults that suit the machine.
 type Agent struct {
@@ -40,6 +44,12 @@ type Agent struct {
 	SharedCPUs       bool
 	// HiddenPaths are absolute. The data directory is always hidden.
 	HiddenPaths []string
+	// HealthCheck is a shell command.
+	HealthCheck         string
+	HealthCheckInterval config.Duration
+	// StopTimeout bounds the handover of the host's jobs at a stop, which IsStopImmediate may skip.
+	StopTimeout     config.Duration
+	IsStopImmediate func() bool
 	// CleanUp makes Run remove the zones of an agent that has died, instead of starting one.
 	CleanUp bool
 }
@@ -90,11 +100,21 @@ func (a Agent) Run(ctx context.Context) error {
 			StorageBytesPerSecond: uint64(a.StorageBandwidth),
 			SharedCPUs:            a.SharedCPUs,
 			HiddenPaths:           append(slices.Clone(a.HiddenPaths), a.DataDirectory),
+			HealthCheck:           a.HealthCheck,
+			HealthCheckInterval:   time.Duration(a.HealthCheckInterval),
+			GetStopTimeout:        a.getStopTimeout,
 			Version:               a.Version,
 			Logger:                a.Logger,
 			OnReady:               onReady,
 		})
 	})
+}
+
+func (a Agent) getStopTimeout() time.Duration {
+	if a.IsStopImmediate != nil && a.IsStopImmediate() {
+		return 0
+	}
+	return time.Duration(a.StopTimeout)
 }
 
 // removeZones lifts the limits from other schedulers' processes. On cgroup v2, systemd cannot start the

@@ -84,6 +84,12 @@ func (c cluster) listHosts() []node {
 		"--storage-bandwidth", fmt.Sprintf("%dB", c.Options.StorageBandwidth),
 		"--shared-cpus=" + strconv.FormatBool(c.Resources.SharesCPUs),
 	}
+	if c.Options.HealthCheck != "" {
+		common = append(common, "--health-check", c.Options.HealthCheck)
+	}
+	if c.Options.HealthCheckInterval != 0 {
+		common = append(common, "--health-check-interval", c.Options.HealthCheckInterval.String())
+	}
 	for _, address := range listAddresses(c.listManagers()) {
 		common = append(common, "--managers", address)
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A node that has not exited this long after SIGTERM gets SIGKILL, which loses nothing saved.
+	// A node that has not exited this long after its signal gets SIGKILL, which loses nothing saved.
 	// A leader that has lost its quorum cannot resign, and a manager leaves nothing to clean up.
 	agentTerminateTimeout   = 3 * time.Second
 	managerTerminateTimeout = 500 * time.Millisecond
@@ -62,16 +62,17 @@ func (c cluster) stopNodes(isSelected func(node) bool) error {
 	return errors.Join(
 		stopAll(c.listManagers(), stopManager),
 		stopAll(c.listHosts(), stopHost),
-		stopAll([]node{c.getNamespaceNode()}, func(n node) error { return n.stop(agentTerminateTimeout) }),
+		stopAll([]node{c.getNamespaceNode()}, func(n node) error { return n.stop(unix.SIGTERM, agentTerminateTimeout) }),
 	)
 }
 
 func stopManager(manager node) error {
-	return manager.stop(managerTerminateTimeout)
+	return manager.stop(unix.SIGTERM, managerTerminateTimeout)
 }
 
 func stopHost(host node) error {
-	if err := host.stop(agentTerminateTimeout); err != nil {
+	// After SIGTERM, the agent would wait for a leader to save its jobs.
+	if err := host.stop(unix.SIGINT, agentTerminateTimeout); err != nil {
 		return err
 	}
 	if err := zone.RemoveLeftovers(agent.GetZoneDirectory(host.directory)); err != nil {
@@ -81,7 +82,7 @@ func stopHost(host node) error {
 }
 
 // stop returns when the node's process has exited.
-func (n node) stop(terminateTimeout time.Duration) error {
+func (n node) stop(signal unix.Signal, terminateTimeout time.Duration) error {
 	// If a killed node that this cannot release still has its lock, the wait below reports it.
 	_ = daemon.ReleaseKilledNode(n.directory)
 	pidfd, err := n.openProcess()
@@ -89,8 +90,8 @@ func (n node) stop(terminateTimeout time.Duration) error {
 		return err
 	}
 	defer unix.Close(pidfd)
-	// SIGCONT lets a stopped process act on SIGTERM.
-	exited, err := signalAndWait(pidfd, terminateTimeout, unix.SIGTERM, unix.SIGCONT)
+	// SIGCONT lets a stopped process act on the signal.
+	exited, err := signalAndWait(pidfd, terminateTimeout, signal, unix.SIGCONT)
 	if err == nil && !exited {
 		exited, err = signalAndWait(pidfd, time.Second, unix.SIGKILL)
 	}

@@ -47,17 +47,19 @@ const (
 
 // Options are the flags of `gang up`. A zero value selects the stored setting, or the default.
 type Options struct {
-	HostCount        config.Count    `json:"hosts"`
-	ManagerCount     config.Count    `json:"managers"`
-	HostCPUCount     config.Count    `json:"host_cpus"`
-	ReservedCPUCount config.Count    `json:"reserved_cpus"`
-	ReservedMemory   config.Size     `json:"reserved_memory"`
-	StagingMemory    config.Size     `json:"staging_memory"`
-	StorageBandwidth config.Size     `json:"storage_bandwidth"`
-	FailureTimeout   config.Duration `json:"failure_timeout,omitzero"`
-	EvictionTimeout  config.Duration `json:"eviction_timeout,omitzero"`
-	SharedPaths      []string        `json:"shared_paths,omitempty"`
-	OutboundNetworks []string        `json:"outbound_networks,omitempty"`
+	HostCount           config.Count    `json:"hosts"`
+	ManagerCount        config.Count    `json:"managers"`
+	HostCPUCount        config.Count    `json:"host_cpus"`
+	ReservedCPUCount    config.Count    `json:"reserved_cpus"`
+	ReservedMemory      config.Size     `json:"reserved_memory"`
+	StagingMemory       config.Size     `json:"staging_memory"`
+	StorageBandwidth    config.Size     `json:"storage_bandwidth"`
+	HealthCheck         string          `json:"health_check,omitzero"`
+	HealthCheckInterval config.Duration `json:"health_check_interval,omitzero"`
+	FailureTimeout      config.Duration `json:"failure_timeout,omitzero"`
+	EvictionTimeout     config.Duration `json:"eviction_timeout,omitzero"`
+	SharedPaths         []string        `json:"shared_paths,omitempty"`
+	OutboundNetworks    []string        `json:"outbound_networks,omitempty"`
 }
 
 func (o Options) merge(stored Options) Options {
@@ -68,17 +70,19 @@ func (o Options) merge(stored Options) Options {
 		o.OutboundNetworks = stored.OutboundNetworks
 	}
 	return Options{
-		OutboundNetworks: o.OutboundNetworks,
-		SharedPaths:      o.SharedPaths,
-		HostCount:        cmp.Or(o.HostCount, stored.HostCount, defaultHostCount),
-		ManagerCount:     cmp.Or(o.ManagerCount, stored.ManagerCount, 1),
-		HostCPUCount:     cmp.Or(o.HostCPUCount, stored.HostCPUCount),
-		ReservedCPUCount: cmp.Or(o.ReservedCPUCount, stored.ReservedCPUCount),
-		ReservedMemory:   cmp.Or(o.ReservedMemory, stored.ReservedMemory),
-		StagingMemory:    cmp.Or(o.StagingMemory, stored.StagingMemory),
-		StorageBandwidth: cmp.Or(o.StorageBandwidth, stored.StorageBandwidth),
-		FailureTimeout:   cmp.Or(o.FailureTimeout, stored.FailureTimeout),
-		EvictionTimeout:  cmp.Or(o.EvictionTimeout, stored.EvictionTimeout),
+		OutboundNetworks:    o.OutboundNetworks,
+		SharedPaths:         o.SharedPaths,
+		HostCount:           cmp.Or(o.HostCount, stored.HostCount, defaultHostCount),
+		ManagerCount:        cmp.Or(o.ManagerCount, stored.ManagerCount, 1),
+		HostCPUCount:        cmp.Or(o.HostCPUCount, stored.HostCPUCount),
+		ReservedCPUCount:    cmp.Or(o.ReservedCPUCount, stored.ReservedCPUCount),
+		ReservedMemory:      cmp.Or(o.ReservedMemory, stored.ReservedMemory),
+		StagingMemory:       cmp.Or(o.StagingMemory, stored.StagingMemory),
+		StorageBandwidth:    cmp.Or(o.StorageBandwidth, stored.StorageBandwidth),
+		HealthCheck:         cmp.Or(o.HealthCheck, stored.HealthCheck),
+		HealthCheckInterval: cmp.Or(o.HealthCheckInterval, stored.HealthCheckInterval),
+		FailureTimeout:      cmp.Or(o.FailureTimeout, stored.FailureTimeout),
+		EvictionTimeout:     cmp.Or(o.EvictionTimeout, stored.EvictionTimeout),
 	}
 }
 

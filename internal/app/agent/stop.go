@@ -1,0 +1,56 @@
+package agent
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A stopping agent with jobs waits leaderAbsenceTimeout for a new leader, which covers an election.
+	leaderAbsenceTimeout = 8 * time.Second
+	stopPollInterval     = 20 * time.Millisecond
+)
+
+// stopState is what decides when an agent that was asked to stop does so.
+type stopState struct {
+	isRequested atomic.Bool
+	// isPermitted and hasJobs are from the newest directive. Batch jobs do not count, because they cannot be saved.
+	isPermitted, hasJobs atomic.Bool
+	// hasSession is set from a session's first directive to its end.
+	hasSession atomic.Bool
+}
+
+// handOverJobs returns once the leader has moved or saved the host's jobs, or cannot, or after timeout.
+func (a *agent) handOverJobs(timeout time.Duration) {
+	if timeout == 0 {
+		return
+	}
+	a.stop.isRequested.Store(true)
+	a.health.reportSoon()
+	if a.stop.hasJobs.Load() {
+		a.config.Logger.Info("handing the host's jobs over before the stop", "timeout", timeout)
+	}
+	for startTime := time.Now(); !a.mayStop() && a.ctx.Err() == nil; time.Sleep(stopPollInterval) {
+		hasLeader := a.expectsLeader()
+		if !hasLeader || time.Since(startTime) >= timeout {
+			if a.stop.hasJobs.Load() {
+				a.config.Logger.Warn("stopping before the host's jobs are saved", "has_leader", hasLeader, "timeout", timeout)
+			}
+			return
+		}
+	}
+}
+
+// mayStop also waits for the VMs of ranks that have moved away, which their migration needs for a moment after its commit.
+func (a *agent) mayStop() bool {
+	return a.stop.isPermitted.Load() && (a.stop.hasJobs.Load() || a.zones.GetLoad().GetReservedCpusUsed() == 0)
+}
+
+// expectsLeader reports whether the wait for the leader's permission goes on. Without jobs, it is not worth an election.
+func (a *agent) expectsLeader() bool {
+	isRecent := time.Since(a.getLeaderContactTime()) < leaderAbsenceTimeout
+	if a.stop.hasJobs.Load() || a.stop.isPermitted.Load() {
+		return isRecent || a.stop.hasSession.Load()
+	}
+	return isRecent && a.stop.hasSession.Load()
+}
