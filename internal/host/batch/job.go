@@ -109,6 +109,11 @@ func (j *job) run() {
 	j.openStdin = directory.openStdin
 	result := j.buildResult(j.runInZone(directory))
 	close(j.ended)
+	if result.GetCause().GetMissingPath() != "" {
+		// The command has not run, so the leader may start it elsewhere.
+		j.config.OnEnd(j.ctx, j.description, result)
+		return
+	}
 	err = j.writeOutput(directory, func(output Output) error { return j.config.Commit(j.ctx, j.description, output, result) })
 	if err != nil {
 		j.config.OnEnd(j.ctx, j.description, j.describeLostOutput(result, cmp.Or(context.Cause(j.directoryCtx), err)))
@@ -155,6 +160,9 @@ func (j *job) buildResult(end ending, err error) *gangpb.JobResult {
 }
 
 func (j *job) buildHostCause(err error) *gangpb.Cause {
+	if cause := guestenv.FindMissingMountCause(err, j.config.HostName); cause != nil {
+		return cause
+	}
 	if errors.Is(err, syscall.ENOSPC) {
 		return &gangpb.Cause{Kind: gangpb.CauseDiskFull, Host: j.config.HostName}
 	}

@@ -50,7 +50,7 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 	for _, path := range job.Spec.Mounts {
 		resolved, err := filepath.EvalSymlinks(path)
 		if err != nil {
-			return config, fmt.Errorf("mount %s: %w", path, err)
+			return config, &MissingMountError{Path: path, Err: err}
 		}
 		if err := pathname.CheckMountable(resolved); err != nil {
 			return config, fmt.Errorf("mount %s: %w", path, err)

@@ -140,6 +140,12 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 		job, missingMounts = removeMissingMounts(job)
 	}
 	config, err := guestenv.BuildSandboxConfig(job, mountPath, host.HiddenPaths)
+	if cause := guestenv.FindMissingMountCause(err, host.Name); cause != nil {
+		// The leader decides whether the host or the job is at fault.
+		failure := stepfailure.NewForHost(workerpb.Broken, host.Name, err)
+		failure.Cause = cause
+		return failure
+	}
 	if err != nil {
 		return stepfailure.NewForHost(workerpb.Fatal, host.Name, err)
 	}
