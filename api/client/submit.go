@@ -82,7 +82,10 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if err != nil {
 		return nil, err
 	}
-	if options.IsUnattended && !options.DryRun && spec.GetOutputDirectory() != "" {
+	if err := checkPublishedPaths(spec); err != nil {
+		return nil, err
+	}
+	if (options.IsUnattended || len(spec.GetPublishedPaths()) > 0) && !options.DryRun && spec.GetOutputDirectory() != "" {
 		if spec.OutputIdentities, err = delivery.MarkOutputDirectory(spec); err != nil {
 			return nil, err
 		}
@@ -105,6 +108,19 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 		job = current
 	}
 	return job, nil
+}
+
+// checkPublishedPaths refuses a path in which the job can change nothing.
+func checkPublishedPaths(spec *gangpb.JobSpec) error {
+	for _, name := range spec.GetPublishedPaths() {
+		overlaps := func(top string) bool {
+			return name == "/" || pathname.IsWithin(name, top) || pathname.IsWithin(top, name)
+		}
+		if !overlaps(spec.GetWorkingDirectory()) && !slices.ContainsFunc(spec.GetRoots(), func(root *gangpb.Root) bool { return overlaps(root.GetPath()) }) {
+			return fmt.Errorf("the published path %s is in none of the job's roots; add it with --write", name)
+		}
+	}
+	return nil
 }
 
 // packFunc writes an input stream.

@@ -2200,6 +2200,8 @@ type DeliverOutputRequest struct {
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// The jobs that it ran after, and whose output a client may be writing to an overlapping directory.
 	UnwrittenAncestors []*Job `protobuf:"bytes,2,rep,name=unwritten_ancestors,json=unwrittenAncestors" json:"unwritten_ancestors,omitempty"`
+	// Files have waited long enough for one that is being overwritten, which is published as it is.
+	PublishesOpenFiles bool `protobuf:"varint,3,opt,name=publishes_open_files,json=publishesOpenFiles" json:"publishes_open_files,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2248,15 +2250,25 @@ func (x *DeliverOutputRequest) GetUnwrittenAncestors() []*Job {
 	return nil
 }
 
+func (x *DeliverOutputRequest) GetPublishesOpenFiles() bool {
+	if x != nil {
+		return x.PublishesOpenFiles
+	}
+	return false
+}
+
 type DeliverOutputResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FileCount uint64                 `protobuf:"varint,1,opt,name=file_count,json=fileCount" json:"file_count,omitempty"`
 	SizeBytes uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
 	Warnings  []string               `protobuf:"bytes,3,rep,name=warnings" json:"warnings,omitempty"`
 	// Some change of the job is missing from its path.
-	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial" json:"is_partial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPartial bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial" json:"is_partial,omitempty"`
+	// For a job that has not ended: Publication.sequence, and the path of the open file for which others wait, if any.
+	PublishedSequence uint64 `protobuf:"varint,5,opt,name=published_sequence,json=publishedSequence" json:"published_sequence,omitempty"`
+	BlockingPath      string `protobuf:"bytes,6,opt,name=blocking_path,json=blockingPath" json:"blocking_path,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DeliverOutputResponse) Reset() {
@@ -2315,6 +2327,20 @@ func (x *DeliverOutputResponse) GetIsPartial() bool {
 		return x.IsPartial
 	}
 	return false
+}
+
+func (x *DeliverOutputResponse) GetPublishedSequence() uint64 {
+	if x != nil {
+		return x.PublishedSequence
+	}
+	return 0
+}
+
+func (x *DeliverOutputResponse) GetBlockingPath() string {
+	if x != nil {
+		return x.BlockingPath
+	}
+	return ""
 }
 
 var File_api_gangpb_control_proto protoreflect.FileDescriptor
@@ -2517,10 +2543,11 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\v2\x13.gang.v1.GenerationR\n" +
 	"generation\x12+\n" +
-	"\x04plan\x18\x04 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\"u\n" +
+	"\x04plan\x18\x04 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\"\xa7\x01\n" +
 	"\x14DeliverOutputRequest\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12=\n" +
-	"\x13unwritten_ancestors\x18\x02 \x03(\v2\f.gang.v1.JobR\x12unwrittenAncestors\"\x90\x01\n" +
+	"\x13unwritten_ancestors\x18\x02 \x03(\v2\f.gang.v1.JobR\x12unwrittenAncestors\x120\n" +
+	"\x14publishes_open_files\x18\x03 \x01(\bR\x12publishesOpenFiles\"\xe4\x01\n" +
 	"\x15DeliverOutputResponse\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1d\n" +
@@ -2528,7 +2555,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1a\n" +
 	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x04 \x01(\bR\tisPartial*\x85\x01\n" +
+	"is_partial\x18\x04 \x01(\bR\tisPartial\x12-\n" +
+	"\x12published_sequence\x18\x05 \x01(\x04R\x11publishedSequence\x12#\n" +
+	"\rblocking_path\x18\x06 \x01(\tR\fblockingPath*\x85\x01\n" +
 	"\fContinuation\x12\x14\n" +
 	"\x10CONTINUATION_RUN\x10\x00\x12\x18\n" +
 	"\x14CONTINUATION_SUSPEND\x10\x01\x12\x18\n" +

@@ -608,7 +608,7 @@ type AgentClient interface {
 	// OverlayInput saves a job's input, with its dependencies' output laid over it, on two hosts.
 	// INVALID_ARGUMENT means that no host could.
 	OverlayInput(ctx context.Context, in *OverlayInputRequest, opts ...grpc.CallOption) (*Checkpoint, error)
-	// DeliverOutput writes an ended job's output to its output directory, as the job's owner.
+	// DeliverOutput writes an ended job's output to its output directory, as the job's owner. Of another job, it writes the published files.
 	DeliverOutput(ctx context.Context, in *DeliverOutputRequest, opts ...grpc.CallOption) (*DeliverOutputResponse, error)
 }
 
@@ -734,7 +734,7 @@ type AgentServer interface {
 	// OverlayInput saves a job's input, with its dependencies' output laid over it, on two hosts.
 	// INVALID_ARGUMENT means that no host could.
 	OverlayInput(context.Context, *OverlayInputRequest) (*Checkpoint, error)
-	// DeliverOutput writes an ended job's output to its output directory, as the job's owner.
+	// DeliverOutput writes an ended job's output to its output directory, as the job's owner. Of another job, it writes the published files.
 	DeliverOutput(context.Context, *DeliverOutputRequest) (*DeliverOutputResponse, error)
 	mustEmbedUnimplementedAgentServer()
 }

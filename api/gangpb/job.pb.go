@@ -945,8 +945,18 @@ type Publication struct {
 	CheckpointId uint64 `protobuf:"varint,1,opt,name=checkpoint_id,json=checkpointId" json:"checkpoint_id,omitempty"`
 	// Why a later one is not published yet, if an attempt has failed.
 	Reason string `protobuf:"bytes,2,opt,name=reason" json:"reason,omitempty"`
-	// The host that is writing. It is not stored.
-	Host          string `protobuf:"bytes,3,opt,name=host" json:"host,omitempty"`
+	// The host that is writing, and the checkpoint. They are not stored.
+	Host                string `protobuf:"bytes,3,opt,name=host" json:"host,omitempty"`
+	PendingCheckpointId uint64 `protobuf:"varint,4,opt,name=pending_checkpoint_id,json=pendingCheckpointId" json:"pending_checkpoint_id,omitempty"`
+	// How far the job directory's changes are published, in its own order.
+	Sequence uint64 `protobuf:"varint,5,opt,name=sequence" json:"sequence,omitempty"`
+	// The cut time of the first checkpoint in which files waited for one that is being overwritten, while they do.
+	BlockedTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=blocked_time,json=blockedTime" json:"blocked_time,omitempty"`
+	// Several hosts have failed at the newest attempt.
+	HasFailed bool `protobuf:"varint,7,opt,name=has_failed,json=hasFailed" json:"has_failed,omitempty"`
+	// As for the output, over all publications.
+	Warnings      []string `protobuf:"bytes,8,rep,name=warnings" json:"warnings,omitempty"`
+	IsPartial     bool     `protobuf:"varint,9,opt,name=is_partial,json=isPartial" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1010,48 @@ func (x *Publication) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *Publication) GetPendingCheckpointId() uint64 {
+	if x != nil {
+		return x.PendingCheckpointId
+	}
+	return 0
+}
+
+func (x *Publication) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Publication) GetBlockedTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BlockedTime
+	}
+	return nil
+}
+
+func (x *Publication) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
+}
+
+func (x *Publication) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *Publication) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 type Ensemble struct {
@@ -2946,11 +2998,19 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\"\n" +
 	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\x12:\n" +
 	"\tcondition\x18\x03 \x01(\x0e2\x1c.gang.v1.DependencyConditionR\tcondition\x12\"\n" +
-	"\ris_order_only\x18\x04 \x01(\bR\visOrderOnly\"^\n" +
+	"\ris_order_only\x18\x04 \x01(\bR\visOrderOnly\"\xc7\x02\n" +
 	"\vPublication\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\x04R\fcheckpointId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"Q\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x122\n" +
+	"\x15pending_checkpoint_id\x18\x04 \x01(\x04R\x13pendingCheckpointId\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12=\n" +
+	"\fblocked_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vblockedTime\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18\a \x01(\bR\thasFailed\x12\x1a\n" +
+	"\bwarnings\x18\b \x03(\tR\bwarnings\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\t \x01(\bR\tisPartial\"Q\n" +
 	"\bEnsemble\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -3235,61 +3295,62 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	34, // 13: gang.v1.JobSpec.deadline:type_name -> google.protobuf.Timestamp
 	31, // 14: gang.v1.JobSpec.stall_timeout:type_name -> google.protobuf.Duration
 	0,  // 15: gang.v1.Dependency.condition:type_name -> gang.v1.DependencyCondition
-	1,  // 16: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
-	4,  // 17: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
-	14, // 18: gang.v1.Job.owner:type_name -> gang.v1.Owner
-	3,  // 19: gang.v1.Job.state:type_name -> gang.v1.JobState
-	16, // 20: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
-	21, // 21: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
-	18, // 22: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	34, // 23: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	34, // 24: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	34, // 25: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
-	19, // 26: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
-	25, // 27: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	28, // 28: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	26, // 29: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
-	34, // 30: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
-	21, // 31: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
-	21, // 32: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
-	21, // 33: gang.v1.Job.pre_stall_checkpoint:type_name -> gang.v1.Checkpoint
-	35, // 34: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	36, // 35: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
-	34, // 36: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
-	12, // 37: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
-	23, // 38: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
-	37, // 39: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
-	9,  // 40: gang.v1.Job.publication:type_name -> gang.v1.Publication
-	3,  // 41: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	35, // 42: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	20, // 43: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	22, // 44: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	22, // 45: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	22, // 46: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
-	22, // 47: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	22, // 48: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	34, // 49: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	34, // 50: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	31, // 51: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	26, // 52: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	24, // 53: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	22, // 54: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
-	31, // 55: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	31, // 56: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	31, // 57: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	26, // 58: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	38, // 59: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
-	31, // 60: gang.v1.JobProgress.stall_duration:type_name -> google.protobuf.Duration
-	34, // 61: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	29, // 62: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	30, // 63: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	35, // 64: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	17, // 65: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	34, // 16: gang.v1.Publication.blocked_time:type_name -> google.protobuf.Timestamp
+	1,  // 17: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
+	4,  // 18: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
+	14, // 19: gang.v1.Job.owner:type_name -> gang.v1.Owner
+	3,  // 20: gang.v1.Job.state:type_name -> gang.v1.JobState
+	16, // 21: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
+	21, // 22: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
+	18, // 23: gang.v1.Job.migration:type_name -> gang.v1.Migration
+	34, // 24: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	34, // 25: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	34, // 26: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	19, // 27: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
+	25, // 28: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
+	28, // 29: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	26, // 30: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	34, // 31: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
+	21, // 32: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
+	21, // 33: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
+	21, // 34: gang.v1.Job.pre_stall_checkpoint:type_name -> gang.v1.Checkpoint
+	35, // 35: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	36, // 36: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	34, // 37: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
+	12, // 38: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
+	23, // 39: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
+	37, // 40: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
+	9,  // 41: gang.v1.Job.publication:type_name -> gang.v1.Publication
+	3,  // 42: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	35, // 43: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	20, // 44: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	22, // 45: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	22, // 46: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	22, // 47: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
+	22, // 48: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	22, // 49: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	34, // 50: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	34, // 51: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	31, // 52: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	26, // 53: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	24, // 54: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	22, // 55: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
+	31, // 56: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	31, // 57: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	31, // 58: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	26, // 59: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	38, // 60: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
+	31, // 61: gang.v1.JobProgress.stall_duration:type_name -> google.protobuf.Duration
+	34, // 62: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	29, // 63: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	30, // 64: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	35, // 65: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	17, // 66: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }

@@ -15,6 +15,7 @@ import (
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/storage/delivery"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -58,14 +59,19 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 }
 
 func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.DeliverOutputRequest) (response *gangpb.DeliverOutputResponse, err error) {
-	job := request.Job
+	job, publication := request.Job, newPublication(request)
+	if !job.State.IsFinal() {
+		if hasPaths, err := s.hasPublishedPaths(ctx, job); err != nil || !hasPaths {
+			return &gangpb.DeliverOutputResponse{}, err
+		}
+	}
 	response, err = delivery.WriteOutput(ctx, request, func(ctx context.Context, w io.Writer, restoredInputs [][]byte) error {
 		if err := s.checkDeliveryIsCurrent(ctx, job); err != nil {
 			return err
 		}
 		var exportErr error
 		err := s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
-			exportErr = s.exportOutput(ctx, job, image, w, restoredInputs)
+			exportErr = s.exportOutput(ctx, job, image, w, restoredInputs, publication)
 			return exportErr
 		})
 		if errors.Is(exportErr, syscall.EPIPE) {
@@ -78,6 +84,11 @@ func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.Delive
 		return nil, status.Error(codes.DeadlineExceeded, err.Error())
 	case errors.Is(err, transfer.ErrLeaseRevoked):
 		return nil, status.Error(codes.Unavailable, err.Error())
+	case err == nil && publication != nil:
+		response.PublishedSequence = publication.Result.Sequence
+		if blockingPath := publication.Result.BlockingPath; blockingPath != "" {
+			response.BlockingPath = dirformat.GetTruePath(job.Spec.WorkingDirectory, blockingPath)
+		}
 	}
 	return response, err
 }
@@ -87,6 +98,9 @@ func (s *agentService) checkDeliveryIsCurrent(ctx context.Context, job *gangpb.J
 	current, err := s.cluster.GetJob(ctx, &gangpb.JobRequest{Job: job.Id})
 	if err != nil {
 		return status.Errorf(codes.Unavailable, "get job %s: %v", job.Id, err)
+	}
+	if !job.State.IsFinal() {
+		return s.checkPublicationIsCurrent(job, current)
 	}
 	if current.OutputDelivery.GetHost() != s.config.Name || current.Checkpoint.GetId() != job.Checkpoint.GetId() {
 		return status.Errorf(codes.Unavailable, "host %s no longer writes checkpoint %d of job %s", s.config.Name, job.Checkpoint.GetId(), job.Id)

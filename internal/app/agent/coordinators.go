@@ -66,6 +66,9 @@ func (c *coordinators) start(jobs []*gangpb.Job) {
 			})
 		}
 		c.drivers[job.Id].UpdateSignals(job.Signals)
+		if job.Publication != nil {
+			c.drivers[job.Id].UpdatePublication(job.Publication)
+		}
 		if job.StopRequest != nil {
 			c.drivers[job.Id].RequestStop(job.StopRequest)
 		}

@@ -95,7 +95,7 @@ func (s *jobDataService) DownloadOutput(request *gangpb.DownloadOutputRequest, s
 	}
 	return s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
 		writer := bufio.NewWriterSize(transport.ChunkWriter{Stream: stream}, chunkSize)
-		if err := s.exportOutput(ctx, job, image, writer, request.RestoredInputs); err != nil {
+		if err := s.exportOutput(ctx, job, image, writer, request.RestoredInputs, nil); err != nil {
 			return err
 		}
 		return writer.Flush()

@@ -237,6 +237,14 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 	default:
 		fields.addField("Files", string(state))
 	}
+	if publication := v.job.GetPublication(); publication != nil && !v.job.GetState().IsFinal() {
+		fields.addField("Published checkpoint", strconv.FormatUint(publication.GetCheckpointId(), 10))
+		fields.addField("Publication delayed", publication.GetReason())
+		fields.addField("Publication warnings", strings.Join(publication.GetWarnings(), "; "))
+	}
+	if v.job.GetIsDeadlineAtRisk() && !v.job.GetState().IsFinal() {
+		fields.addField("Warning", "the job may miss its deadline")
+	}
 	if v.IsResumable {
 		fields.addField("Resumable", "until it expires, normally 7 days after its end; `gang resume` continues it, and `gang remove` frees its checkpoint")
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -57,9 +58,20 @@ func (a *application) runSlurmCommand(command *cobra.Command, program *slurm.Com
 		cluster, err = a.openClient()
 		return cluster, err
 	}
+	session.RunAttached = func(ctx context.Context, spec *gangpb.JobSpec) (err error) {
+		if _, err := session.Connect(); err != nil {
+			return err
+		}
+		var options launchOptions
+		if options.completeInput, err = openCompleteInput(a.stdin, true); err != nil {
+			return err
+		}
+		spec.ForwardStdin = options.completeInput != nil || !isNullDevice(a.stdin)
+		return a.launchJob(ctx, cluster, spec, options)
+	}
 	var err error
-	// Only sbatch needs a current directory that exists.
-	if session.Submitter, err = jobspec.GetCurrentSubmitter(); program.Name != "sbatch" {
+	// Only a submission needs a current directory that exists.
+	if session.Submitter, err = jobspec.GetCurrentSubmitter(); program.Name != "sbatch" && program.Name != "srun" {
 		session.Submitter.Environment, err = os.Environ(), nil
 	}
 	if err == nil {
@@ -71,7 +83,7 @@ func (a *application) runSlurmCommand(command *cobra.Command, program *slurm.Com
 	if code, isCode := errors.AsType[slurm.ExitCode](err); isCode {
 		return exitCode(code)
 	}
-	if err == nil || command.Context().Err() != nil {
+	if err == nil || errors.As(err, new(exitCode)) || command.Context().Err() != nil {
 		return err
 	}
 	fmt.Fprintf(a.stderr, "%s: error: %s\n", program.Name, formatError(err))
@@ -95,13 +107,9 @@ func createSlurmLinks(directory string) error {
 	if err != nil {
 		return err
 	}
-	names := []string{"srun"}
-	for _, program := range slurm.Commands {
-		names = append(names, program.Name)
-	}
 	var missing []string
-	for _, name := range names {
-		path := filepath.Join(directory, name)
+	for _, program := range slurm.Commands {
+		path := filepath.Join(directory, program.Name)
 		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 			missing = append(missing, path)
 		} else if target, _ := filepath.EvalSymlinks(path); target != executable {

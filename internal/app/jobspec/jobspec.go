@@ -111,6 +111,7 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
 	spec.Priority, spec.StackLimitBytes, spec.CoreLimitBytes, spec.Umask = job.Priority, s.StackLimitBytes, s.CoreLimitBytes, s.Umask
 	addStartConditions(spec, job)
+	spec.PublishedPaths = listPublishedPaths(inputDirectory, job.PublishedPaths)
 	if warning := job.WarningSignal; warning.Signal != 0 {
 		spec.WarningSignal = &gangpb.WarningSignal{Number: int32(warning.Signal), LeadTime: durationpb.New(time.Duration(warning.LeadTime))}
 		if warning.IsForScript {

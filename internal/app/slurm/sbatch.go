@@ -17,6 +17,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
 const (
@@ -234,8 +235,8 @@ func waitForJobs(ctx context.Context, cluster Cluster, jobs []*gangpb.Job) error
 		if err != nil {
 			return err
 		}
-		if job.GetHasUnfetchedOutput() {
-			return fmt.Errorf("the output of job %d is not written; see `gang status %[1]d`", job.GetNumber())
+		if job.GetHasUnfetchedOutput() || slices.ContainsFunc(job.GetOutputDelivery().GetWarnings(), dirformat.IsConflict) {
+			return fmt.Errorf("the output of job %d is not written, or has a conflict; see `gang status %[1]d`", job.GetNumber())
 		}
 		highest = max(highest, ExitCode(job.GetExitCode()))
 	}

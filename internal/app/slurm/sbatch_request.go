@@ -18,7 +18,10 @@ var sbatchOptions = newOptionTable(optionApplied, `A|account= a|array= b|begin= 
 		L|licenses= mail-type= mail-user= mcs-label= mem-bind= network= nice? k|no-kill? no-requeue ntasks-per-core= ntasks-per-socket= oom-kill-step?
 		O|overcommit s|oversubscribe prefer= priority= profile= propagate? q|qos= requeue? reservation= sockets-per-node= spread-job switches=
 		thread-spec= threads-per-core= time-min= tmp= use-min-nodes v|verbose wait-all-nodes= wckey=`),
-	newRefusedOptions("jobs have no GPUs", "G|gpus= gpus-per-node= gpus-per-socket= gpus-per-task= gpu-bind= gpu-freq= cpus-per-gpu= mem-per-gpu= ntasks-per-gpu="),
+	refusedResourceOptions,
+)
+
+var refusedResourceOptions = newRefusedOptions("jobs have no GPUs", "G|gpus= gpus-per-node= gpus-per-socket= gpus-per-task= gpu-bind= gpu-freq= cpus-per-gpu= mem-per-gpu= ntasks-per-gpu=").join(
 	newRefusedOptions("request CPUs with --cpus-per-task", "mincpus= tres-per-task= tres-bind="),
 	newRefusedOptions("gang chooses the hosts, and moves tasks between them", "w|nodelist= F|nodefile= reboot"),
 	newRefusedOptions("jobs run on the host's files", "container= container-id= bb= bbf="),

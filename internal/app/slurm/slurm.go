@@ -17,7 +17,7 @@ import (
 
 const (
 	// compatibleVersion is the release of Slurm that --version names, because clients compare it to select features.
-	compatibleVersion = "23.11.0"
+	compatibleVersion = "24.05.0"
 	clusterName       = "gang"
 	defaultPartition  = "gang"
 )
@@ -45,6 +45,8 @@ type Session struct {
 	Now time.Time
 	// Connect is called at most once, and only by a command that needs the cluster.
 	Connect func() (Cluster, error)
+	// RunAttached submits a job, passes its streams through and waits for it, as `gang run` does.
+	RunAttached func(context.Context, *gangpb.JobSpec) error
 	// FormatError returns the text of an error from the cluster.
 	FormatError func(error) string
 
@@ -66,7 +68,7 @@ type Command struct {
 }
 
 // Commands lists the programs that Run implements.
-var Commands = []*Command{sbatchCommand, squeueCommand, sacctCommand, scancelCommand, scontrolCommand, sinfoCommand, sacctmgrCommand, sshareCommand}
+var Commands = []*Command{sbatchCommand, srunCommand, squeueCommand, sacctCommand, scancelCommand, scontrolCommand, sinfoCommand, sacctmgrCommand, sshareCommand}
 
 var commonOptions = newOptionTable(optionApplied, "help usage V|version")
 

@@ -58,6 +58,8 @@ type Job struct {
 	// AfterAny is After for those that must only have ended.
 	AfterAny            []string
 	BeginTime, Deadline Time
+	// PublishedPaths has the directories and files that are written after each checkpoint. A relative one starts at InputDirectory.
+	PublishedPaths []string
 	// WorkingDirectory applies to the programs that have none of their own. A relative one starts at InputDirectory.
 	WorkingDirectory string
 	// WrittenPaths has the directories and files that the job may change besides its input directory.
@@ -97,6 +99,7 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&j.WorkingDirectory, "wdir", j.WorkingDirectory, "`directory` in which the program starts, relative to the input directory (also -wdir, --chdir)")
 	flags.StringArrayVar(&j.OutputOnly, "output-only", nil, "`path` in the input of a directory, or a link to one, that the job sees empty (repeatable)")
 	flags.StringArrayVar(&j.WrittenPaths, "write", nil, "upload this `path` too, and write the job's changes back to it (repeatable)")
+	flags.StringArrayVar(&j.PublishedPaths, "publish", nil, "write the closed files in this `directory` after each checkpoint, relative to the input directory (repeatable)")
 	flags.StringSliceVar(&j.After, "after", nil, "start once this `job` or ensemble has succeeded, with its output laid over the input (repeatable)")
 	flags.StringSliceVar(&j.OutboundDestinations, "connect", nil, "let the job connect to this `address`[/BITS][:PORT] outside it; for administrators (repeatable)")
 	flags.StringSliceVar(&j.AfterAny, "after-any", nil, "like --after, but start however this `job` or ensemble has ended (repeatable)")

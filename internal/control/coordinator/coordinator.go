@@ -84,10 +84,11 @@ type Coordinator struct {
 	// checkpointTasks wait for a cut to begin, and migrationTasks for their turn.
 	checkpointTasks, migrationTasks []Task
 
-	schedule  cutSchedule
-	stall     stallDetector
-	ending    ending
-	mitigator *straggler.Mitigator
+	publication publicationSchedule
+	schedule    cutSchedule
+	stall       stallDetector
+	ending      ending
+	mitigator   *straggler.Mitigator
 	// failedDestinations are those of the moves that have failed since the last one succeeded.
 	failedDestinations []string
 	timeline           *timeline.Recorder

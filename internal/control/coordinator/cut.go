@@ -282,6 +282,7 @@ func (t *cut) end(c *Coordinator, cause error) {
 	}
 	c.calibrateCosts(checkpoint, duration)
 	c.recordCommittedCut(duration)
+	c.recordCutCost(checkpoint, duration)
 	savedTime := t.resumeTime
 	if t.wasHeld {
 		// Held ranks have not run since the cut.

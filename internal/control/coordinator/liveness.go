@@ -56,6 +56,9 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	state.reportUptime, state.workAtRisk = c.detector.uptime, report.WorkAtRisk.AsDuration()
 	state.isSuspected, state.unreachableHosts = false, report.UnreachableHosts
 	state.mayOverflowStaging = report.MayOverflowStaging
+	if host == c.job.Coordinator {
+		c.publication.demand = report.PublicationDemand
+	}
 	c.heldHosts = slices.DeleteFunc(c.heldHosts, func(other string) bool { return other == host })
 	if report.Held && c.now.Sub(state.releaseTime) > holdReportDelay {
 		c.heldHosts = append(c.heldHosts, host)

@@ -39,6 +39,8 @@ import (
 //	advance DURATION unreachable=(a,b)        the same, while the first host reports that it cannot reach the second
 //	advance DURATION waiting=(a) finished=(b) the ranks on these hosts have these wait states, and the others complete calls
 //	run ... stall-timeout=SECONDS             the job has this stall timeout
+//	advance DURATION publication=DEMAND       the hosts report this demand, "changed" or "awaited"
+//	published checkpoint=ID                   the leader reports that this checkpoint is published
 //	stall                                     print the stall in the job's progress, and the time lost to stalls
 //	outage                                    print the outage in the job's progress, and the time lost to outages
 //	signal at=SECONDS [kill]                  record a signal that incarnation 1 got at this running time
@@ -94,6 +96,8 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 		}
 	case "advance":
 		s.advanceTime(t, data)
+	case "published":
+		s.apply(coordinator.PublicationUpdate{Publication: &gangpb.Publication{CheckpointId: uint64(getArgument[int](t, data, "checkpoint"))}})
 	case "outage":
 		progress := s.core.GetProgress()
 		s.lines = []string{fmt.Sprintf("for %v: %v; lost %.1fs", progress.Outage.GetDuration().AsDuration(), progress.Outage.ListHosts(), progress.TimeAccount.OutageSeconds)}
@@ -177,6 +181,7 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 		for host := range s.watched {
 			if !slices.Contains(silent, host) {
 				report := &workerpb.Report{Held: slices.Contains(held, host), MayOverflowStaging: slices.Contains(overflowing, host)}
+				report.PublicationDemand = workerpb.PublicationDemand(workerpb.PublicationDemand_value["PUBLICATION_DEMAND_"+strings.ToUpper(getArgument[string](t, data, "publication"))])
 				if data.HasArg("waiting") {
 					report.Samples = s.listWaitSamples(host, getArgument[[]string](t, data, "waiting"), getArgument[[]string](t, data, "finished"))
 				}

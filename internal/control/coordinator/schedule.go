@@ -63,16 +63,16 @@ func (c *Coordinator) getInterval() time.Duration {
 	return c.job.Spec.CheckpointInterval.AsDuration()
 }
 
-// isCutDue reports whether a cut should start now: by the schedule, for a task, or to end a hold.
+// isCutDue reports whether a cut should start now: by the schedule, for a task, to end a hold, or to publish files.
 func (c *Coordinator) isCutDue() bool {
 	requested := len(c.checkpointTasks) > 0
-	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.schedule.dueTime))
+	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.schedule.dueTime) || c.isEarlyCutDue())
 }
 
 // canCutWait reports whether a cut that is due by the schedule can wait for those of other jobs.
 func (c *Coordinator) canCutWait() bool {
 	timeLeft := getLatest(c.schedule.savedTime, c.schedule.startTime).Add(c.getInterval()).Sub(c.now)
-	return len(c.checkpointTasks) == 0 && !c.isHeld() && timeLeft > c.schedule.history.ComputeWaitMargin(c.getInterval())
+	return len(c.checkpointTasks) == 0 && !c.isHeld() && !c.isEarlyCutDue() && timeLeft > c.schedule.history.ComputeWaitMargin(c.getInterval())
 }
 
 func (c *Coordinator) estimateCutDuration() time.Duration {

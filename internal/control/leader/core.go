@@ -94,6 +94,8 @@ type Core struct {
 	hostFailureCount int
 	watchedPaths     map[string]*watchedPath
 	linkSurvey       linkSurvey
+	// deadlineCheckAt is the uptime of the next prediction for deadlines.
+	deadlineCheckAt time.Duration
 	// staleHosts need a new directive.
 	staleHosts map[string]bool
 
@@ -212,6 +214,8 @@ func (c *Core) reconcile() {
 	}
 	c.chains.advanceChains()
 	c.scheduleJobs()
+	c.warnOfDeadlines()
+	c.delivery.publishCheckpoints()
 	c.delivery.deliverOutputs()
 	c.repair.repairImages()
 	c.repair.verifyCopies()

@@ -99,6 +99,9 @@ func (d *deliverer) deliverOutput(j *job) {
 			request := &gangpb.DeliverOutputRequest{Job: d.core.buildTaskView(j), UnwrittenAncestors: d.listUnwrittenAncestors(j)}
 			// The VMs of a job that has ended at a checkpoint have files in their home directories.
 			request.Job.Checkpoint.Ranks, request.Job.Spec.HomeDirectory = j.GetCheckpoint().GetRanks(), j.GetSpec().FindHomeDirectory()
+			if j.MayPublish() && !j.GetPublication().GetIsPartial() {
+				request.Job.Publication = &gangpb.Publication{Sequence: j.GetPublication().GetSequence()}
+			}
 			d.tasks.startTask(&j.task, target, request, func(result CallResult) { d.completeDelivery(j, target, result) })
 		}
 	}
@@ -150,13 +153,7 @@ func (d *deliverer) completeDelivery(j *job, target *host, result CallResult) {
 		return
 	}
 	written := result.Delivery
-	j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN}
-	for _, warning := range written.GetWarnings()[:min(len(written.GetWarnings()), maxDeliveryWarningCount)] {
-		j.OutputDelivery.Warnings = append(j.OutputDelivery.Warnings, truncateText(warning, maxReasonLength))
-	}
-	if omittedCount := len(written.GetWarnings()) - maxDeliveryWarningCount; omittedCount > 0 {
-		j.OutputDelivery.Warnings = append(j.OutputDelivery.Warnings, "further warnings are not shown")
-	}
+	j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN, Warnings: mergeWarnings(j.GetPublication().GetWarnings(), written.GetWarnings())}
 	j.HasUnfetchedOutput, j.waitingSince = j.GetHasUnfetchedOutput() && written.GetIsPartial(), d.uptime
 	d.core.saveJob(j, &gangpb.Event{
 		Type: gangpb.EventOutputWritten, Host: target.name,

@@ -77,7 +77,8 @@ type job struct {
 	// release delays the release of superseded pins until hosts have the record.
 	release releaseGate
 	// task is the overlay of a queued job's input, or the delivery of an ended job's output.
-	task hostTask
+	task        hostTask
+	publication publicationTask
 }
 
 func (j *job) isBatch() bool  { return j.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH }

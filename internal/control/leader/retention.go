@@ -78,6 +78,7 @@ func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 	delete(c.jobsByNumber, j.GetNumber())
 	c.inputs.remove(j)
 	c.tasks.resetTask(&j.task)
+	c.tasks.resetTask(&j.publication.hostTask)
 	if c.isRestorePending {
 		c.removedSinceRestore[j.GetId()] = true
 	}

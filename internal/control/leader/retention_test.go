@@ -19,6 +19,7 @@ func TestNewerJobsDisplaceNoCheckpointAndAreRefusedAtTheLimit(t *testing.T) {
 	for index := 1; index < leader.MaxIrreplaceableJobs; index++ {
 		record := proto.CloneOf(snapshot.GetJobs()[0])
 		record.Job.Id, record.Sequence = fmt.Sprint("job-", index), record.GetSequence()+uint64(index)
+		record.Job.Number += uint64(index)
 		snapshot.Jobs = append(snapshot.Jobs, record)
 	}
 	for _, record := range snapshot.GetJobs() {

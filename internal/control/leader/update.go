@@ -147,6 +147,10 @@ func (c *Core) checkUpdatedSpec(j *job, spec *gangpb.JobSpec) error {
 
 // requeueJob returns a suspended or ended job to the queue. The caller saves it.
 func (c *Core) requeueJob(j *job) {
+	if j.GetState().IsFinal() {
+		// Its output may have been written, and it may continue from an earlier checkpoint.
+		j.Publication = nil
+	}
 	if j.GetCheckpoint().IsOutput() {
 		j.exchangeCheckpoints()
 	}

@@ -62,7 +62,7 @@ func NormalizeSpec(spec *gangpb.JobSpec) (*gangpb.JobSpec, error) {
 			program.Arguments = []string{program.GetPath()}
 		}
 	}
-	if err := cmp.Or(ValidateName("name", spec.GetName()), validateKind(spec), validateChain(spec), validateStartConditions(spec), validateAmounts(spec), validateWarningSignal(spec), validateGuestStrings(spec)); err != nil {
+	if err := cmp.Or(ValidateName("name", spec.GetName()), validateKind(spec), validateChain(spec), validateStartConditions(spec), validatePublication(spec), validateAmounts(spec), validateWarningSignal(spec), validateGuestStrings(spec)); err != nil {
 		return nil, err
 	}
 	return spec, nil

@@ -60,6 +60,8 @@ type job struct {
 	cancel context.CancelFunc
 	// predecessors may hold VMs of an earlier incarnation.
 	predecessors *predecessorSet
+	// publishedJob is the newest record that Host.RecordPublications has passed, or nil. mu guards it.
+	publishedJob *gangpb.Job
 	// reportDue wakes the coordinator's Watch.
 	reportDue   chan struct{}
 	sampling    timedcall.Call[*workerpb.Report]

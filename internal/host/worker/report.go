@@ -64,13 +64,16 @@ func (j *job) buildReport() *workerpb.Report {
 		}
 	}
 	j.mu.Lock()
-	group := j.group
+	group, shared := j.group, j.shared
 	report.Failure = j.failure
 	j.sequencer.RecordWatch(time.Now())
 	if workAtRisk, remaining, hasRanks := j.sequencer.GetWorkAtRisk(time.Now()); hasRanks {
 		report.Held, report.WorkAtRisk = remaining <= 0, durationpb.New(workAtRisk)
 	}
 	j.mu.Unlock()
+	if shared != nil {
+		report.PublicationDemand = publicationDemands[shared.files.GetPublicationDemand()]
+	}
 	if group != nil {
 		peers := group.ListUnreachableHosts()
 		j.apply(func(now time.Time) sequencer.Effects { return j.sequencer.SetLacksPeer(now, len(peers) > 0) })

@@ -43,7 +43,7 @@ type sharedState struct {
 
 func (j *job) openShared(current *operation, description *gangpb.Job) error {
 	shared := &sharedState{directoryImages: j.newImageSeries(), logImages: j.newImageSeries(), admitLog: diskspace.NewGuard(j.directory, diskspace.MPI)}
-	shared.gateway = j.openGateway(description)
+	shared.gateway = j.openGateway(shared, description)
 	shared.hostFiles = &archiver{job: j, images: j.newImageSeries(), restored: description}
 	err := DescribeRestoreError(description, gangpb.ImageDirectory, j.openDirectory(current.ctx, shared, description))
 	if err == nil {
@@ -56,6 +56,7 @@ func (j *job) openShared(current *operation, description *gangpb.Job) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.shared = shared
+	j.applyPublicationLocked(description)
 	// A drain or a repair may move the inputs away from the holders in description. A read reports any error.
 	j.actions.Go(func() { _ = shared.inputs.Fetch(pacing.WithClass(j.ctx, pacing.Repair)) })
 	return nil
@@ -78,6 +79,8 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		Logger:           j.logger,
 		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
 		OnFatal:          j.recordFatalFailure,
+		PublishedPaths:   GetPublishedPaths(description.Spec),
+		TracksCloses:     description.MayPublish(),
 	})
 	image.WaitForSources()
 	if errors.Is(err, jobfs.ErrBaseChanged) {

@@ -9,8 +9,11 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/gateway"
 )
 
-func (j *job) openGateway(description *gangpb.Job) *gateway.Gateway {
-	return gateway.New(j.ctx, gateway.Config{Destinations: description.ListOutboundDestinations(), WaitUntilMember: j.config.WaitUntilMember})
+func (j *job) openGateway(shared *sharedState, description *gangpb.Job) *gateway.Gateway {
+	return gateway.New(j.ctx, gateway.Config{
+		Destinations: description.ListOutboundDestinations(), WaitUntilMember: j.config.WaitUntilMember,
+		WaitForPublication: func(ctx context.Context) error { return j.waitForPublication(ctx, shared) },
+	})
 }
 
 // CallGateway implements workerpb.SharedServer.

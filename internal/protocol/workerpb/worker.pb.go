@@ -84,6 +84,57 @@ func (FailureKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{0}
 }
 
+// PublicationDemand is whether a cut would let more files be published.
+type PublicationDemand int32
+
+const (
+	PublicationDemand_PUBLICATION_DEMAND_NONE    PublicationDemand = 0
+	PublicationDemand_PUBLICATION_DEMAND_CHANGED PublicationDemand = 1
+	// A message to the outside waits for it.
+	PublicationDemand_PUBLICATION_DEMAND_AWAITED PublicationDemand = 2
+)
+
+// Enum value maps for PublicationDemand.
+var (
+	PublicationDemand_name = map[int32]string{
+		0: "PUBLICATION_DEMAND_NONE",
+		1: "PUBLICATION_DEMAND_CHANGED",
+		2: "PUBLICATION_DEMAND_AWAITED",
+	}
+	PublicationDemand_value = map[string]int32{
+		"PUBLICATION_DEMAND_NONE":    0,
+		"PUBLICATION_DEMAND_CHANGED": 1,
+		"PUBLICATION_DEMAND_AWAITED": 2,
+	}
+)
+
+func (x PublicationDemand) Enum() *PublicationDemand {
+	p := new(PublicationDemand)
+	*p = x
+	return p
+}
+
+func (x PublicationDemand) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PublicationDemand) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_workerpb_worker_proto_enumTypes[1].Descriptor()
+}
+
+func (PublicationDemand) Type() protoreflect.EnumType {
+	return &file_internal_protocol_workerpb_worker_proto_enumTypes[1]
+}
+
+func (x PublicationDemand) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PublicationDemand.Descriptor instead.
+func (PublicationDemand) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{1}
+}
+
 type CallGatewayRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
@@ -2218,8 +2269,10 @@ type Report struct {
 	TransferredBytes uint64 `protobuf:"varint,20,opt,name=transferred_bytes,json=transferredBytes" json:"transferred_bytes,omitempty"`
 	// The host's ranks use much more memory than its staging memory holds.
 	MayOverflowStaging bool `protobuf:"varint,21,opt,name=may_overflow_staging,json=mayOverflowStaging" json:"may_overflow_staging,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From the coordinator's host.
+	PublicationDemand PublicationDemand `protobuf:"varint,770,opt,name=publication_demand,json=publicationDemand,enum=gang.worker.v1.PublicationDemand" json:"publication_demand,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -2313,6 +2366,13 @@ func (x *Report) GetMayOverflowStaging() bool {
 		return x.MayOverflowStaging
 	}
 	return false
+}
+
+func (x *Report) GetPublicationDemand() PublicationDemand {
+	if x != nil {
+		return x.PublicationDemand
+	}
+	return PublicationDemand_PUBLICATION_DEMAND_NONE
 }
 
 type RankExit struct {
@@ -2884,7 +2944,7 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\x12\x1a\n" +
 	"\breporter\x18\x06 \x01(\tR\breporter\x121\n" +
 	"\x15is_replica_disk_fault\x18\x14 \x01(\bR\x12isReplicaDiskFault\x12$\n" +
-	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xbb\x03\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\x8e\x04\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
@@ -2895,7 +2955,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x12+\n" +
 	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\x12+\n" +
 	"\x11transferred_bytes\x18\x14 \x01(\x04R\x10transferredBytes\x120\n" +
-	"\x14may_overflow_staging\x18\x15 \x01(\bR\x12mayOverflowStaging\"\xff\x01\n" +
+	"\x14may_overflow_staging\x18\x15 \x01(\bR\x12mayOverflowStaging\x12Q\n" +
+	"\x12publication_demand\x18\x82\x06 \x01(\x0e2!.gang.worker.v1.PublicationDemandR\x11publicationDemand\"\xff\x01\n" +
 	"\bRankExit\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\x05R\x04code\x12 \n" +
@@ -2927,7 +2988,11 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x16FAILURE_KIND_TRANSIENT\x10\x00\x12\x17\n" +
 	"\x13FAILURE_KIND_BROKEN\x10\x01\x12\x16\n" +
 	"\x12FAILURE_KIND_FATAL\x10\x02\x12\x16\n" +
-	"\x12FAILURE_KIND_STALE\x10\x032\x8f\x02\n" +
+	"\x12FAILURE_KIND_STALE\x10\x03*p\n" +
+	"\x11PublicationDemand\x12\x1b\n" +
+	"\x17PUBLICATION_DEMAND_NONE\x10\x00\x12\x1e\n" +
+	"\x1aPUBLICATION_DEMAND_CHANGED\x10\x01\x12\x1e\n" +
+	"\x1aPUBLICATION_DEMAND_AWAITED\x10\x022\x8f\x02\n" +
 	"\x06Worker\x12:\n" +
 	"\aExecute\x12\x17.gang.worker.v1.Command\x1a\x16.gang.worker.v1.Result\x12:\n" +
 	"\x05Watch\x12\x17.gang.v1.JobIncarnation\x1a\x16.gang.worker.v1.Report0\x01\x12F\n" +
@@ -2951,164 +3016,166 @@ func file_internal_protocol_workerpb_worker_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_workerpb_worker_proto_rawDescData
 }
 
-var file_internal_protocol_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_protocol_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
-	(*CallGatewayRequest)(nil),      // 1: gang.worker.v1.CallGatewayRequest
-	(*Command)(nil),                 // 2: gang.worker.v1.Command
-	(*OpenShared)(nil),              // 3: gang.worker.v1.OpenShared
-	(*Prepare)(nil),                 // 4: gang.worker.v1.Prepare
-	(*Start)(nil),                   // 5: gang.worker.v1.Start
-	(*Freeze)(nil),                  // 6: gang.worker.v1.Freeze
-	(*Capture)(nil),                 // 7: gang.worker.v1.Capture
-	(*Resume)(nil),                  // 8: gang.worker.v1.Resume
-	(*Save)(nil),                    // 9: gang.worker.v1.Save
-	(*Finish)(nil),                  // 10: gang.worker.v1.Finish
-	(*Presave)(nil),                 // 11: gang.worker.v1.Presave
-	(*Precopy)(nil),                 // 12: gang.worker.v1.Precopy
-	(*Probe)(nil),                   // 13: gang.worker.v1.Probe
-	(*MemoryChange)(nil),            // 14: gang.worker.v1.MemoryChange
-	(*Scan)(nil),                    // 15: gang.worker.v1.Scan
-	(*Receive)(nil),                 // 16: gang.worker.v1.Receive
-	(*WorkAtRisk)(nil),              // 17: gang.worker.v1.WorkAtRisk
-	(*Place)(nil),                   // 18: gang.worker.v1.Place
-	(*Stop)(nil),                    // 19: gang.worker.v1.Stop
-	(*Signal)(nil),                  // 20: gang.worker.v1.Signal
-	(*Throttle)(nil),                // 21: gang.worker.v1.Throttle
-	(*Pause)(nil),                   // 22: gang.worker.v1.Pause
-	(*Repin)(nil),                   // 23: gang.worker.v1.Repin
-	(*RepinnedRank)(nil),            // 24: gang.worker.v1.RepinnedRank
-	(*Result)(nil),                  // 25: gang.worker.v1.Result
-	(*RankImage)(nil),               // 26: gang.worker.v1.RankImage
-	(*MovingVolume)(nil),            // 27: gang.worker.v1.MovingVolume
-	(*VolumeCopies)(nil),            // 28: gang.worker.v1.VolumeCopies
-	(*Failure)(nil),                 // 29: gang.worker.v1.Failure
-	(*Report)(nil),                  // 30: gang.worker.v1.Report
-	(*RankExit)(nil),                // 31: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 32: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 33: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 34: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 35: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 36: gang.worker.v1.ReadStdinRequest
-	nil,                             // 37: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 38: gang.worker.v1.Result.PidsEntry
-	(*HostFileList_DataSet)(nil),    // 39: gang.worker.v1.HostFileList.DataSet
-	(*gangpb.JobIncarnation)(nil),   // 40: gang.v1.JobIncarnation
-	(*vnetpb.GatewayRequest)(nil),   // 41: gang.vnet.v1.GatewayRequest
-	(*gangpb.Job)(nil),              // 42: gang.v1.Job
-	(*gangpb.JobSignal)(nil),        // 43: gang.v1.JobSignal
-	(*gangpb.CheckpointPlan)(nil),   // 44: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 45: google.protobuf.Duration
-	(*stragglerpb.Restraint)(nil),   // 46: gang.straggler.v1.Restraint
-	(*vnetpb.StreamCounters)(nil),   // 47: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 48: gang.v1.SavedImage
-	(*gangpb.PrepareTimes)(nil),     // 49: gang.v1.PrepareTimes
-	(*gangpb.Cause)(nil),            // 50: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 51: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 52: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 53: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 54: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 55: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 56: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 57: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 58: google.protobuf.Empty
-	(*vnetpb.GatewayResponse)(nil),  // 59: gang.vnet.v1.GatewayResponse
+	(PublicationDemand)(0),          // 1: gang.worker.v1.PublicationDemand
+	(*CallGatewayRequest)(nil),      // 2: gang.worker.v1.CallGatewayRequest
+	(*Command)(nil),                 // 3: gang.worker.v1.Command
+	(*OpenShared)(nil),              // 4: gang.worker.v1.OpenShared
+	(*Prepare)(nil),                 // 5: gang.worker.v1.Prepare
+	(*Start)(nil),                   // 6: gang.worker.v1.Start
+	(*Freeze)(nil),                  // 7: gang.worker.v1.Freeze
+	(*Capture)(nil),                 // 8: gang.worker.v1.Capture
+	(*Resume)(nil),                  // 9: gang.worker.v1.Resume
+	(*Save)(nil),                    // 10: gang.worker.v1.Save
+	(*Finish)(nil),                  // 11: gang.worker.v1.Finish
+	(*Presave)(nil),                 // 12: gang.worker.v1.Presave
+	(*Precopy)(nil),                 // 13: gang.worker.v1.Precopy
+	(*Probe)(nil),                   // 14: gang.worker.v1.Probe
+	(*MemoryChange)(nil),            // 15: gang.worker.v1.MemoryChange
+	(*Scan)(nil),                    // 16: gang.worker.v1.Scan
+	(*Receive)(nil),                 // 17: gang.worker.v1.Receive
+	(*WorkAtRisk)(nil),              // 18: gang.worker.v1.WorkAtRisk
+	(*Place)(nil),                   // 19: gang.worker.v1.Place
+	(*Stop)(nil),                    // 20: gang.worker.v1.Stop
+	(*Signal)(nil),                  // 21: gang.worker.v1.Signal
+	(*Throttle)(nil),                // 22: gang.worker.v1.Throttle
+	(*Pause)(nil),                   // 23: gang.worker.v1.Pause
+	(*Repin)(nil),                   // 24: gang.worker.v1.Repin
+	(*RepinnedRank)(nil),            // 25: gang.worker.v1.RepinnedRank
+	(*Result)(nil),                  // 26: gang.worker.v1.Result
+	(*RankImage)(nil),               // 27: gang.worker.v1.RankImage
+	(*MovingVolume)(nil),            // 28: gang.worker.v1.MovingVolume
+	(*VolumeCopies)(nil),            // 29: gang.worker.v1.VolumeCopies
+	(*Failure)(nil),                 // 30: gang.worker.v1.Failure
+	(*Report)(nil),                  // 31: gang.worker.v1.Report
+	(*RankExit)(nil),                // 32: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 33: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 34: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 35: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 36: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 37: gang.worker.v1.ReadStdinRequest
+	nil,                             // 38: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 39: gang.worker.v1.Result.PidsEntry
+	(*HostFileList_DataSet)(nil),    // 40: gang.worker.v1.HostFileList.DataSet
+	(*gangpb.JobIncarnation)(nil),   // 41: gang.v1.JobIncarnation
+	(*vnetpb.GatewayRequest)(nil),   // 42: gang.vnet.v1.GatewayRequest
+	(*gangpb.Job)(nil),              // 43: gang.v1.Job
+	(*gangpb.JobSignal)(nil),        // 44: gang.v1.JobSignal
+	(*gangpb.CheckpointPlan)(nil),   // 45: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 46: google.protobuf.Duration
+	(*stragglerpb.Restraint)(nil),   // 47: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 48: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 49: gang.v1.SavedImage
+	(*gangpb.PrepareTimes)(nil),     // 50: gang.v1.PrepareTimes
+	(*gangpb.Cause)(nil),            // 51: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 52: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 53: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 54: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 55: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 56: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 57: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 58: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 59: google.protobuf.Empty
+	(*vnetpb.GatewayResponse)(nil),  // 60: gang.vnet.v1.GatewayResponse
 }
 var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
-	40, // 0: gang.worker.v1.CallGatewayRequest.job:type_name -> gang.v1.JobIncarnation
-	41, // 1: gang.worker.v1.CallGatewayRequest.request:type_name -> gang.vnet.v1.GatewayRequest
-	40, // 2: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
-	3,  // 3: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
-	4,  // 4: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
-	5,  // 5: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
-	6,  // 6: gang.worker.v1.Command.freeze:type_name -> gang.worker.v1.Freeze
-	7,  // 7: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
-	9,  // 8: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
-	10, // 9: gang.worker.v1.Command.finish:type_name -> gang.worker.v1.Finish
-	12, // 10: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
-	16, // 11: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
-	18, // 12: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
-	19, // 13: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
-	20, // 14: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
-	21, // 15: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
-	23, // 16: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
-	8,  // 17: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
-	15, // 18: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
-	13, // 19: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
-	11, // 20: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
-	22, // 21: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
-	42, // 22: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	42, // 23: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	43, // 24: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
-	44, // 25: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	45, // 26: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	37, // 27: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	44, // 28: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
-	45, // 29: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	45, // 30: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	42, // 31: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	26, // 32: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	17, // 33: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	45, // 34: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	45, // 35: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	42, // 36: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	45, // 37: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	43, // 38: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	45, // 39: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	46, // 40: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
-	29, // 41: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	38, // 42: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	47, // 43: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	26, // 44: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	48, // 45: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	48, // 46: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	48, // 47: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	48, // 48: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
-	29, // 49: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
-	24, // 50: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	17, // 51: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	14, // 52: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	49, // 53: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	48, // 54: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	27, // 55: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
-	28, // 56: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	41, // 0: gang.worker.v1.CallGatewayRequest.job:type_name -> gang.v1.JobIncarnation
+	42, // 1: gang.worker.v1.CallGatewayRequest.request:type_name -> gang.vnet.v1.GatewayRequest
+	41, // 2: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	4,  // 3: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
+	5,  // 4: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
+	6,  // 5: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
+	7,  // 6: gang.worker.v1.Command.freeze:type_name -> gang.worker.v1.Freeze
+	8,  // 7: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
+	10, // 8: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
+	11, // 9: gang.worker.v1.Command.finish:type_name -> gang.worker.v1.Finish
+	13, // 10: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
+	17, // 11: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
+	19, // 12: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
+	20, // 13: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
+	21, // 14: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
+	22, // 15: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
+	24, // 16: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
+	9,  // 17: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
+	16, // 18: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
+	14, // 19: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
+	12, // 20: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
+	23, // 21: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
+	43, // 22: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	43, // 23: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	44, // 24: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
+	45, // 25: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	46, // 26: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	38, // 27: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	45, // 28: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	46, // 29: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	46, // 30: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	43, // 31: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	27, // 32: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	18, // 33: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	46, // 34: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	46, // 35: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	43, // 36: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	46, // 37: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	44, // 38: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	46, // 39: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	47, // 40: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	30, // 41: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	39, // 42: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	48, // 43: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	27, // 44: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	49, // 45: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	49, // 46: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	49, // 47: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	49, // 48: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	30, // 49: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
+	25, // 50: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	18, // 51: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	15, // 52: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	50, // 53: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	49, // 54: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	28, // 55: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	29, // 56: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
 	0,  // 57: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	50, // 58: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	51, // 59: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	52, // 60: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	31, // 61: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	45, // 62: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	29, // 63: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	53, // 64: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	39, // 65: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
-	40, // 66: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	40, // 67: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	54, // 68: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	40, // 69: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	55, // 70: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	40, // 71: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	2,  // 72: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	40, // 73: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	40, // 74: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	33, // 75: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	34, // 76: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	35, // 77: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	36, // 78: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	1,  // 79: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
-	25, // 80: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	30, // 81: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	32, // 82: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	56, // 83: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	57, // 84: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	58, // 85: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	56, // 86: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	59, // 87: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
-	80, // [80:88] is the sub-list for method output_type
-	72, // [72:80] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	51, // 58: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	52, // 59: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	53, // 60: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	32, // 61: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	46, // 62: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	30, // 63: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	1,  // 64: gang.worker.v1.Report.publication_demand:type_name -> gang.worker.v1.PublicationDemand
+	54, // 65: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	40, // 66: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
+	41, // 67: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	41, // 68: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	55, // 69: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	41, // 70: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	56, // 71: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	41, // 72: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	3,  // 73: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	41, // 74: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	41, // 75: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	34, // 76: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	35, // 77: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	36, // 78: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	37, // 79: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	2,  // 80: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
+	26, // 81: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	31, // 82: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	33, // 83: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	57, // 84: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	58, // 85: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	59, // 86: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	57, // 87: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	60, // 88: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
+	81, // [81:89] is the sub-list for method output_type
+	73, // [73:81] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }
@@ -3142,7 +3209,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_workerpb_worker_proto_rawDesc), len(file_internal_protocol_workerpb_worker_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   2,

@@ -82,8 +82,9 @@ type testJob struct {
 	roots            []transfer.Root
 	image            *sparsetest.Image
 	// volumeImages belong to image.
-	volumeImages []*sparsetest.Image
-	server       *Server
+	volumeImages   []*sparsetest.Image
+	server         *Server
+	publishedPaths PublishedPaths
 	// laterOutput, if set, is the image behind which the job has been resumed.
 	laterOutput *sparsetest.Image
 	// roundTrip delays every connection that is dialed afterwards.
@@ -148,7 +149,7 @@ func (j *testJob) startServer() {
 		readLaterOutput = func(read func(sparse.Reader) error) error { return read(j.laterOutput) }
 	}
 	j.server = must(NewServer(context.Background(), ServerConfig{
-		Base: newTestBaseReader(), ReadLaterOutput: readLaterOutput,
+		Base: newTestBaseReader(), ReadLaterOutput: readLaterOutput, PublishedPaths: j.publishedPaths,
 		Image: j.image, ScratchDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
 		OnFailure: func(err error) { j.failures <- err }, OnFatal: func(err error) { j.fatalErrors <- err },
 	}))

@@ -75,6 +75,8 @@ type Mount struct {
 	hasMappings     atomic.Bool
 	// writableMappingCount is the number of files with openFile.hasWritableMapping.
 	writableMappingCount atomic.Int64
+	// tracksCloses is jobfspb.Response.TracksCloses. It is set before the first request.
+	tracksCloses bool
 	// isActive is clear while the mount is restoring.
 	isActive atomic.Bool
 	// restoreView is set from ResolveFiles to FinishRestore.
@@ -124,6 +126,7 @@ func (m *Mount) start(ctx context.Context) error {
 		return err
 	}
 	m.recordLockedInodes(response.LockedInodes...)
+	m.tracksCloses = response.TracksCloses
 	if m.device, err = fusedev.Mount(m.config.Path, m.handleRequest); err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ type openFile struct {
 }
 
 func convertOpenFlags(flags uint32) *jobfspb.Open {
-	open := &jobfspb.Open{Truncate: flags&unix.O_TRUNC != 0}
+	open := &jobfspb.Open{Truncate: flags&unix.O_TRUNC != 0, IsWritable: flags&unix.O_ACCMODE != unix.O_RDONLY}
 	switch accessMode := flags & unix.O_ACCMODE; {
 	case flags&openForExecution != 0:
 		open.RequiredAccess = unix.X_OK
@@ -102,6 +102,11 @@ func (m *Mount) getHandle(id uint64) *fileHandle {
 	return m.handles[id]
 }
 
+func (m *Mount) isWritableHandle(id uint64) bool {
+	handle := m.getHandle(id)
+	return handle != nil && !handle.isReadOnly
+}
+
 // mayUseDelegation reports whether the mount may change files before the server knows.
 func (m *Mount) mayUseDelegation() bool { return m.isActive.Load() && !m.config.RunsDuringCuts }
 
@@ -141,7 +146,8 @@ func (m *Mount) openInode(request fusedev.Request, message []byte) {
 	if m.isReopening(request) {
 		open.RequiredAccess = 0
 	}
-	if open.Truncate && m.mayUseDelegation() && m.connection.resizeLeased(m.id, request.NodeId, 0, open.RequiredAccess) != nil {
+	// A server that tracks closes would take a separate truncation for a complete version.
+	if open.Truncate && !m.tracksCloses && m.mayUseDelegation() && m.connection.resizeLeased(m.id, request.NodeId, 0, open.RequiredAccess) != nil {
 		open.Truncate = false
 	}
 	remote := m.newRequest(request)
@@ -162,6 +168,7 @@ func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 		request.ReplyStatus(0)
 		return
 	}
+	isWritable := m.isWritableHandle(input.Fh)
 	m.mu.Lock()
 	delete(m.handles, input.Fh)
 	file := m.openFiles[request.NodeId]
@@ -178,7 +185,7 @@ func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 		file.base.close()
 	}
 	remote := m.newRequest(request)
-	remote.Operation = &jobfspb.Request_Release{Release: input.Fh}
+	remote.Operation, remote.ReleasesWriter = &jobfspb.Request_Release{Release: input.Fh}, isWritable
 	m.connection.send(remote, nil, nil)
 	if m.hasLocks.Load() || m.hasMappings.Load() { // Other ranks may depend on the end of these.
 		m.connection.queue.WakeSender()

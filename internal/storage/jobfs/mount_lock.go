@@ -108,7 +108,18 @@ func (m *Mount) interruptLockWait(message []byte) {
 // flushFile handles the FLUSH request of every close.
 func (m *Mount) flushFile(request fusedev.Request, message []byte) {
 	input, _ := fusedev.Decode[fuse.FlushIn](message)
-	m.checkMappedLoads(request.NodeId, func() { m.releaseProcessLocks(request, input) })
+	m.checkMappedLoads(request.NodeId, func() { m.reportDescriptorClose(request, input) })
+}
+
+// reportDescriptorClose lets close(2) return only once the server has it, so that it precedes whatever the guest then does on any host.
+func (m *Mount) reportDescriptorClose(request fusedev.Request, input fuse.FlushIn) {
+	if !m.tracksCloses || !m.isWritableHandle(input.Fh) {
+		m.releaseProcessLocks(request, input)
+		return
+	}
+	remote := m.newRequest(request)
+	remote.Operation = &jobfspb.Request_CloseDescriptor{CloseDescriptor: true}
+	m.connection.send(remote, nil, func(*jobfspb.Response, []byte) { go m.releaseProcessLocks(request, input) })
 }
 
 // releaseProcessLocks ends the fcntl locks of the process that closes a file, and answers request.

@@ -13,6 +13,8 @@ import (
 type Additions struct {
 	Files    []AddedFile
 	Warnings []string
+	// Publication, if set, selects and orders the changes.
+	Publication *Publication
 }
 
 // AddedFile is a regular file whose contents are Extent of Image.

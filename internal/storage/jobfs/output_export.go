@@ -36,11 +36,15 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	addedContents, warnings := additions.addToTree(current)
 	finder := findChanges(current, manifest, changeOptions{restoredInputs: restoredInputs, isOmitted: current.isCurrentFollower})
 	finder.changes.Warnings = append(finder.changes.Warnings, warnings...)
+	if additions.Publication != nil {
+		additions.Publication.selectEntries(current, finder)
+	}
 	var files []savedFile
 	for _, entry := range finder.changes.ListFiles() {
 		file, isAdded := addedContents[finder.files[entry]]
 		if !isAdded {
 			file = savedFile{image, getFileExtent(finder.files[entry])}
+			file.extent.Length = entry.Size
 		}
 		files = append(files, file)
 	}

@@ -36,6 +36,9 @@ type ServerConfig struct {
 	ReadLaterOutput func(read func(sparse.Reader) error) error
 	// ScratchDirectory holds the server's writes since the last accepted snapshot, in an unlinked file.
 	ScratchDirectory string
+	// PublishedPaths call for a cut when they change. TracksCloses lets WaitForPublication work without any.
+	PublishedPaths PublishedPaths
+	TracksCloses   bool
 	// AdmitWrite, if set, may refuse a write to that file, which is then a storage error.
 	AdmitWrite diskspace.AdmitFunc
 	Logger     *slog.Logger
@@ -68,6 +71,8 @@ type Server struct {
 	// pipeErrors has the named pipes whose ends are in different VMs so far.
 	pipeErrors map[*inode]error
 
+	publication publicationState
+
 	lockedInodes map[*inode]struct{}
 	lockCount    int
 	// inheritedOpens lists, by rank, the inodes that are kept for the rank's next mount.
@@ -97,6 +102,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 		inheritedOpens: map[uint32][]*inode{},
 	}
 	s.config.Image = nil // Accept replaces the image, and the first one must not stay referenced.
+	s.startPublication()
 	if err := s.restoreLocks(saved.Locks); err != nil {
 		return nil, err
 	}

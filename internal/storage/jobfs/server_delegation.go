@@ -66,7 +66,7 @@ func (s *Server) applyDelegatedCreation(c *call, create *jobfspb.Create) error {
 	node := s.tree.createNumberedInode(create.Inode, create.Mode, nil, create.Time)
 	node.inheritGroup(parent)
 	s.tree.addLink(parent, string(create.Name), node, create.Time)
-	markContentsChanged(c, node, 0, 0, create.Time)
+	s.markContentsChanged(c, node, 0, 0, create.Time)
 	s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
 	return s.openInode(c, node, create.Open)
 }

@@ -114,7 +114,7 @@ func (s *Server) recordWrites(c *call, record *jobfspb.WriteRecord) error {
 	}
 	start, end := written.getBounds()
 	node.size = max(node.size, end)
-	markContentsChanged(c, node, start, end, record.Time)
+	s.markContentsChanged(c, node, start, end, record.Time)
 	s.assignExtents(node, written, c.session)
 	if !s.hasExtentCapacity(node) {
 		c.session.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: node.number}}, nil)

@@ -121,7 +121,7 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 	}
 	for _, part := range parts {
 		node.size = max(node.size, part.end)
-		markContentsChanged(c, node, part.start, part.end, write.Time)
+		s.markContentsChanged(c, node, part.start, part.end, write.Time)
 		s.assignExtents(node, extentMap{{start: part.start, end: part.end}}, nil)
 		if part.end-part.start == uint64(len(data)) {
 			s.storage.writeAt(node.slot, c.payload, offset)
@@ -162,10 +162,11 @@ func (s *Server) unlockAppends(mount *attachment, node *inode) {
 }
 
 // markContentsChanged does the accounting for a change of [start, end) by c. node has its new size.
-func markContentsChanged(c *call, node *inode, start, end uint64, now int64) {
+func (s *Server) markContentsChanged(c *call, node *inode, start, end uint64, now int64) {
 	node.version++
 	node.markModified(now)
 	node.endAppends(start, false)
+	s.recordContentChange(c, node, start)
 	invalidateChangedMappings(c, node, start, end)
 }
 
@@ -182,7 +183,7 @@ func (s *Server) resizeFile(c *call, node *inode, size uint64) error {
 	node.endAppends(size, true)
 	start, end := min(size, node.size), max(size, node.size)
 	s.setFileSize(node, size)
-	markContentsChanged(c, node, start, end, time.Now().UnixNano())
+	s.markContentsChanged(c, node, start, end, time.Now().UnixNano())
 	return nil
 }
 
@@ -244,6 +245,7 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	if change.ModificationTime != nil {
 		node.modificationTime = *change.ModificationTime
 	}
+	s.recordAttributeChange(node)
 	if c.request.OneWay {
 		node.markChanged(node.modificationTime)
 		return nil

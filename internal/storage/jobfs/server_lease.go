@@ -29,6 +29,8 @@ type sharingState struct {
 	// inheritedRanks had the inode open in a mount that no longer exists.
 	inheritedRanks []uint32
 	isReplaced     bool
+	// closeSequence is that of the latest close of a descriptor after a change.
+	closeSequence uint64
 	// isLogFile is set by OpenLogFile.
 	isLogFile bool
 

@@ -118,11 +118,13 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	}
 	s.tree.addLink(c.node, string(create.Name), node, now)
 	s.updateFollowers(c.node, create.Name, now)
-	if dirformat.IsRegular(node.mode) {
-		markContentsChanged(c, node, 0, 0, now)
+	if !dirformat.IsRegular(node.mode) {
+		s.recordNewName(c.node, create.Name)
+	} else {
+		s.markContentsChanged(c, node, 0, 0, now)
 		if create.Open != nil {
 			s.delegateDirectory(c)
-			return s.openInode(c, node, &jobfspb.Open{Truncate: true})
+			return s.openInode(c, node, &jobfspb.Open{Truncate: true, IsWritable: create.Open.IsWritable})
 		}
 	}
 	return s.describeInode(c, node)
@@ -165,6 +167,7 @@ func (s *Server) createHardLink(c *call, create *jobfspb.CreateLink) error {
 	}
 	s.tree.beginEntryChange(c.node, string(create.Name))
 	s.tree.addLink(c.node, string(create.Name), target, time.Now().UnixNano())
+	s.recordNewName(c.node, create.Name)
 	s.updateFollowers(c.node, create.Name, target.changeTime)
 	return s.describeInode(c, target)
 }
@@ -203,6 +206,7 @@ func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
 		return err
 	}
 	s.tree.beginEntryChange(c.node, entry.name)
+	s.recordRemoval(entry)
 	s.tree.removeLink(entry, time.Now().UnixNano())
 	s.retainReplacedInode(node)
 	return nil
@@ -240,6 +244,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	now := time.Now().UnixNano()
 	s.tree.beginEntryChange(c.node, source.name)
 	s.tree.beginEntryChange(newParent, string(rename.NewName))
+	s.recordRemoval(source)
 	switch {
 	case target == nil:
 		s.tree.removeLink(source, now)
@@ -247,12 +252,14 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	case rename.Exchange:
 		s.tree.replaceChild(source, replaced, now)
 		s.tree.replaceChild(target, moved, now)
+		s.recordNewName(c.node, rename.Name)
 		s.announceRename(c, replaced)
 	default:
 		s.tree.removeLink(source, now)
 		s.tree.replaceChild(target, moved, now)
 		s.retainReplacedInode(replaced)
 	}
+	s.recordNewName(newParent, rename.NewName)
 	s.updateFollowers(newParent, rename.NewName, now)
 	s.updateFollowers(c.node, rename.Name, now)
 	s.announceRename(c, moved)

@@ -38,7 +38,7 @@ type attachment struct {
 
 // openState is one mount's use of an inode.
 type openState struct {
-	handleCount int
+	handleCount, writerCount int
 	// These accumulate the fields of jobfspb.Mapping.
 	isMapped, isMappedWritable, hasCachedPages bool
 	// isOutdated is set if the contents changed while the mount was restoring.
@@ -61,7 +61,7 @@ func (s *Server) attachMount(c *call, attach *jobfspb.Attach) error {
 		isSuperuser: attach.IsSuperuser, isRestoring: attach.IsRestoring, openInodes: map[*inode]struct{}{},
 		commands: map[uint64]pendingCommand{}, renamedDirectories: map[*inode]struct{}{}, lockWaits: map[*call]struct{}{},
 	}
-	c.response.LockedInodes = s.listLockedInodes(attach.Rank)
+	c.response.LockedInodes, c.response.TracksCloses = s.listLockedInodes(attach.Rank), s.publication.isTracking
 	return nil
 }
 
@@ -125,7 +125,9 @@ func (s *Server) openInode(c *call, node *inode, open *jobfspb.Open) error {
 		sharing.opens[c.mount] = &openState{}
 		c.mount.openInodes[node] = struct{}{}
 	}
-	sharing.opens[c.mount].handleCount++
+	if sharing.opens[c.mount].handleCount++; open.IsWritable {
+		s.recordWritableOpen(c.mount, node)
+	}
 	return nil
 }
 
@@ -154,7 +156,9 @@ func (s *Server) releaseHandle(c *call, handle uint64) {
 	if open == nil {
 		return
 	}
-	open.handleCount--
+	if open.handleCount--; c.request.ReleasesWriter {
+		s.releaseWriter(c.mount, c.node)
+	}
 	isLast := open.handleCount == 0
 	if !c.mount.isRestoring {
 		s.removeLocks(c.node, func(lock heldLock) bool {

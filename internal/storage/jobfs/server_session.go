@@ -258,6 +258,8 @@ func (s *Server) dispatchInodeCall(c *call) error {
 		return s.openInode(c, c.node, operation.Open)
 	case *jobfspb.Request_Release:
 		s.releaseHandle(c, operation.Release)
+	case *jobfspb.Request_CloseDescriptor:
+		s.recordDescriptorClose(c.node)
 	case *jobfspb.Request_Read:
 		go s.serveRead(c, operation.Read)
 		return errDeferred

@@ -53,7 +53,7 @@ func (s *Server) Snapshot() (*Snapshot, error) {
 		storage.backing.Generation++
 		return nil
 	})
-	s.snapshot = snapshot
+	s.snapshot, s.publication.saved, s.publication.previousSaved = snapshot, s.tree.lastSequence, s.publication.saved
 	return snapshot, nil
 }
 
@@ -118,6 +118,7 @@ func (s *Snapshot) Discard() {
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
 	if s.server.snapshot == s {
+		s.server.publication.saved = s.server.publication.previousSaved
 		s.endLocked()
 	}
 }

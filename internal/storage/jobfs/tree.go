@@ -46,6 +46,8 @@ type inode struct {
 	base *baseState
 	live *jobfspb.LiveState
 
+	closeState closeState
+
 	// record caches the immutable encoding of the fields above. Every change resets it to nil.
 	record *jobfspb.Inode
 	// sharing is nil until a client uses the inode.
@@ -62,6 +64,8 @@ type link struct {
 	// isBase is jobfspb.Link.IsBase. baseSequence is that of the newest examination of the base that confirmed the entry.
 	isBase       bool
 	baseSequence uint64
+	// sequence is jobfspb.Link.Sequence.
+	sequence uint64
 	// followed is nil unless the entry is a follower.
 	followed *entryKey
 }
@@ -83,6 +87,8 @@ type tree struct {
 	usedSlotCount uint32
 	freeSlots     []uint32
 	metadataBytes int
+	// These are the fields of jobfspb.Tree.
+	lastSequence, allPathsSequence uint64
 	// followers is indexed by the followed directory and name. It keeps removed entries.
 	followers map[uint64]map[string][]*link
 	// hasLiveBase means that some directory has had one. baseInputs is jobfspb.Tree.BaseInputs, in which a later entry replaces an earlier one.

@@ -16,6 +16,7 @@ import (
 // copies, so the cost is one pointer for each of them.
 func (t *tree) encode() *jobfspb.Tree {
 	saved := &jobfspb.Tree{LastInode: t.lastInode, BaseInputs: slices.Clip(t.baseInputs), Inodes: make([]*jobfspb.Inode, 0, len(t.inodes))}
+	saved.LastSequence, saved.AllPathsSequence = t.lastSequence, t.allPathsSequence
 	for _, node := range t.inodes {
 		// Opening or closing an unlinked inode, or a file of a live base, changes its record without resetting it.
 		if node.record == nil || node.isUnlinked() || node.base.isOpen() {
@@ -30,10 +31,10 @@ func (t *tree) encode() *jobfspb.Tree {
 }
 
 func (n *inode) encode() *jobfspb.Inode {
-	record := &jobfspb.Inode{Attributes: n.getAttributes(), Slot: n.slot, Extents: n.extents.encode(), Live: n.encodeLiveState()}
+	record := &jobfspb.Inode{Attributes: n.getAttributes(), Slot: n.slot, Extents: n.extents.encode(), CloseState: n.closeState.encode(), Live: n.encodeLiveState()}
 	for _, entry := range n.links {
 		record.Links = append(record.Links, &jobfspb.Link{
-			Directory: entry.parent.number, Name: []byte(entry.name), Cookie: entry.cookie, IsInput: entry.isInput, IsBase: entry.isBase,
+			Directory: entry.parent.number, Name: []byte(entry.name), Cookie: entry.cookie, Sequence: entry.sequence, IsInput: entry.isInput, IsBase: entry.isBase,
 		})
 		if saved := record.Links[len(record.Links)-1]; entry.followed != nil {
 			saved.FollowedDirectory, saved.FollowedName = entry.followed.directory, []byte(entry.followed.name)
@@ -55,7 +56,7 @@ func writeTree(ctx context.Context, writer sparse.Writer, saved *jobfspb.Tree) e
 }
 
 func decodeTree(saved *jobfspb.Tree) (*tree, error) {
-	t := &tree{inodes: make(map[uint64]*inode, len(saved.Inodes)), lastInode: saved.LastInode}
+	t := &tree{inodes: make(map[uint64]*inode, len(saved.Inodes)), lastInode: saved.LastInode, lastSequence: saved.LastSequence, allPathsSequence: saved.AllPathsSequence}
 	for _, input := range saved.BaseInputs {
 		t.addBaseInput(input)
 	}
@@ -90,7 +91,7 @@ func (t *tree) decodeInode(record *jobfspb.Inode) error {
 	node := &inode{
 		number: number, mode: attributes.Mode, groupID: attributes.GroupId, size: attributes.Size, version: attributes.Version,
 		accessTime: attributes.AccessTime, modificationTime: attributes.ModificationTime, changeTime: attributes.ChangeTime,
-		symlinkTarget: attributes.SymlinkTarget, slot: record.Slot, record: record,
+		symlinkTarget: attributes.SymlinkTarget, slot: record.Slot, record: record, closeState: decodeCloseState(record.CloseState),
 	}
 	extents, err := decodeExtents(record.Extents, node.size)
 	if err != nil {
@@ -116,7 +117,7 @@ func (t *tree) decodeLinks(record *jobfspb.Inode) error {
 			saved.Cookie <= parentCookie || saved.Cookie > parent.children.lastCookie {
 			return fmt.Errorf("entry %q with cookie %d in directory %d is invalid", saved.Name, saved.Cookie, saved.Directory)
 		}
-		t.insertLink(&link{parent: parent, child: child, name: string(saved.Name), cookie: saved.Cookie, isInput: saved.IsInput, isBase: saved.IsBase})
+		t.insertLink(&link{parent: parent, child: child, name: string(saved.Name), cookie: saved.Cookie, sequence: saved.Sequence, isInput: saved.IsInput, isBase: saved.IsBase})
 		if saved.FollowedDirectory != 0 {
 			t.addFollower(parent.children.byName[string(saved.Name)], entryKey{saved.FollowedDirectory, string(saved.FollowedName)})
 		}

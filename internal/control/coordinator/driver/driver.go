@@ -107,6 +107,11 @@ func (d *Driver) UpdateSignals(signals []*gangpb.JobSignal) {
 	d.post(coordinator.SignalUpdate{Signals: signals})
 }
 
+// UpdatePublication passes on the publication in the job's record.
+func (d *Driver) UpdatePublication(publication *gangpb.Publication) {
+	d.post(coordinator.PublicationUpdate{Publication: publication})
+}
+
 // RunTask returns the result of task. The task continues if ctx ends first.
 func (d *Driver) RunTask(ctx context.Context, task coordinator.Task) error {
 	task.ID = d.lastTaskID.Add(1)

@@ -67,7 +67,7 @@ func (x Lock_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Type.Descriptor instead.
 func (Lock_Type) EnumDescriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Attributes is the metadata of an inode.
@@ -474,6 +474,95 @@ func (x *LiveState) GetIsExclusive() bool {
 	return false
 }
 
+// CloseState places a file in the order of publication. Its sequences count the events of one Tree.
+type CloseState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the file last became complete, or 0. closed_size was its size then.
+	Sequence   uint64 `protobuf:"fixed64,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ClosedSize uint64 `protobuf:"fixed64,2,opt,name=closed_size,json=closedSize,proto3" json:"closed_size,omitempty"`
+	// No earlier version that was not published became complete before this.
+	FirstSequence uint64 `protobuf:"fixed64,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// Its latest change while it was open, or that of a directory's attributes.
+	ChangeSequence uint64 `protobuf:"fixed64,4,opt,name=change_sequence,json=changeSequence,proto3" json:"change_sequence,omitempty"`
+	// It is open for writing, and with is_overwritten has since changed below closed_size.
+	IsOpen        bool `protobuf:"varint,5,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	IsOverwritten bool `protobuf:"varint,6,opt,name=is_overwritten,json=isOverwritten,proto3" json:"is_overwritten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseState) Reset() {
+	*x = CloseState{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseState) ProtoMessage() {}
+
+func (x *CloseState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseState.ProtoReflect.Descriptor instead.
+func (*CloseState) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CloseState) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *CloseState) GetClosedSize() uint64 {
+	if x != nil {
+		return x.ClosedSize
+	}
+	return 0
+}
+
+func (x *CloseState) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *CloseState) GetChangeSequence() uint64 {
+	if x != nil {
+		return x.ChangeSequence
+	}
+	return 0
+}
+
+func (x *CloseState) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
+func (x *CloseState) GetIsOverwritten() bool {
+	if x != nil {
+		return x.IsOverwritten
+	}
+	return false
+}
+
 // Link is a directory entry, stored with the inode that it names.
 type Link struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -486,6 +575,8 @@ type Link struct {
 	// The directory and name of Entry.followed_path.
 	FollowedDirectory uint64 `protobuf:"varint,10,opt,name=followed_directory,json=followedDirectory,proto3" json:"followed_directory,omitempty"`
 	FollowedName      []byte `protobuf:"bytes,11,opt,name=followed_name,json=followedName,proto3" json:"followed_name,omitempty"`
+	// When the entry got its inode, in a job that publishes files.
+	Sequence uint64 `protobuf:"varint,40,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The entry was found in a live base, and follows it, because the job has changed nothing at or below it.
 	IsBase        bool `protobuf:"varint,12,opt,name=is_base,json=isBase,proto3" json:"is_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -494,7 +585,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +597,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +610,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -564,6 +655,13 @@ func (x *Link) GetFollowedName() []byte {
 	return nil
 }
 
+func (x *Link) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 func (x *Link) GetIsBase() bool {
 	if x != nil {
 		return x.IsBase
@@ -583,6 +681,7 @@ type Inode struct {
 	OpenRanks []uint32 `protobuf:"varint,5,rep,packed,name=open_ranks,json=openRanks,proto3" json:"open_ranks,omitempty"`
 	// The ranges of a regular file that are in objects of volumes. The rest is in its slot.
 	Extents       *ExtentList `protobuf:"bytes,6,opt,name=extents,proto3" json:"extents,omitempty"`
+	CloseState    *CloseState `protobuf:"bytes,40,opt,name=close_state,json=closeState,proto3" json:"close_state,omitempty"`
 	Live          *LiveState  `protobuf:"bytes,30,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -590,7 +689,7 @@ type Inode struct {
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +701,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +714,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Inode) GetAttributes() *Attributes {
@@ -660,6 +759,13 @@ func (x *Inode) GetExtents() *ExtentList {
 	return nil
 }
 
+func (x *Inode) GetCloseState() *CloseState {
+	if x != nil {
+		return x.CloseState
+	}
+	return nil
+}
+
 func (x *Inode) GetLive() *LiveState {
 	if x != nil {
 		return x.Live
@@ -679,7 +785,7 @@ type ExtentList struct {
 
 func (x *ExtentList) Reset() {
 	*x = ExtentList{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +797,7 @@ func (x *ExtentList) String() string {
 func (*ExtentList) ProtoMessage() {}
 
 func (x *ExtentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +810,7 @@ func (x *ExtentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentList.ProtoReflect.Descriptor instead.
 func (*ExtentList) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExtentList) GetObjects() []uint64 {
@@ -733,7 +839,7 @@ type ObjectKey struct {
 
 func (x *ObjectKey) Reset() {
 	*x = ObjectKey{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +851,7 @@ func (x *ObjectKey) String() string {
 func (*ObjectKey) ProtoMessage() {}
 
 func (x *ObjectKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +864,7 @@ func (x *ObjectKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectKey.ProtoReflect.Descriptor instead.
 func (*ObjectKey) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{8}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ObjectKey) GetInode() uint64 {
@@ -786,7 +892,7 @@ type VolumeIndex struct {
 
 func (x *VolumeIndex) Reset() {
 	*x = VolumeIndex{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +904,7 @@ func (x *VolumeIndex) String() string {
 func (*VolumeIndex) ProtoMessage() {}
 
 func (x *VolumeIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +917,7 @@ func (x *VolumeIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeIndex.ProtoReflect.Descriptor instead.
 func (*VolumeIndex) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VolumeIndex) GetObjects() []*VolumeIndex_Object {
@@ -836,7 +942,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +954,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +967,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lock) GetType() Lock_Type {
@@ -912,7 +1018,7 @@ type HeldLock struct {
 
 func (x *HeldLock) Reset() {
 	*x = HeldLock{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1030,7 @@ func (x *HeldLock) String() string {
 func (*HeldLock) ProtoMessage() {}
 
 func (x *HeldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1043,7 @@ func (x *HeldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLock.ProtoReflect.Descriptor instead.
 func (*HeldLock) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeldLock) GetInode() uint64 {
@@ -975,6 +1081,10 @@ type Tree struct {
 	Inodes    []*Inode    `protobuf:"bytes,1,rep,name=inodes,proto3" json:"inodes,omitempty"`
 	Locks     []*HeldLock `protobuf:"bytes,2,rep,name=locks,proto3" json:"locks,omitempty"`
 	LastInode uint64      `protobuf:"varint,3,opt,name=last_inode,json=lastInode,proto3" json:"last_inode,omitempty"`
+	// The highest sequence of a CloseState or Link.
+	LastSequence uint64 `protobuf:"fixed64,40,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// If not 0, when the job first sent a message to the outside. All its paths are published from then on.
+	AllPathsSequence uint64 `protobuf:"varint,41,opt,name=all_paths_sequence,json=allPathsSequence,proto3" json:"all_paths_sequence,omitempty"`
 	// What the paths of live bases held before the job first changed something at or below them. They extend InputManifest.entries.
 	BaseInputs    []*Entry `protobuf:"bytes,30,rep,name=base_inputs,json=baseInputs,proto3" json:"base_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -983,7 +1093,7 @@ type Tree struct {
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1105,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1118,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tree) GetInodes() []*Inode {
@@ -1028,6 +1138,20 @@ func (x *Tree) GetLocks() []*HeldLock {
 func (x *Tree) GetLastInode() uint64 {
 	if x != nil {
 		return x.LastInode
+	}
+	return 0
+}
+
+func (x *Tree) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *Tree) GetAllPathsSequence() uint64 {
+	if x != nil {
+		return x.AllPathsSequence
 	}
 	return 0
 }
@@ -1076,6 +1200,10 @@ type Entry struct {
 	OriginalOffset uint64 `protobuf:"varint,61,opt,name=original_offset,json=originalOffset,proto3" json:"original_offset,omitempty"`
 	// In an input stream: the position, from 1, of the shared input that holds the contents, which are then left out.
 	SharedInput uint32 `protobuf:"varint,70,opt,name=shared_input,json=sharedInput,proto3" json:"shared_input,omitempty"`
+	// For an output: the job has this path, but the stream leaves it as it is, and has no contents for it.
+	IsOmitted bool `protobuf:"varint,100,opt,name=is_omitted,json=isOmitted,proto3" json:"is_omitted,omitempty"`
+	// For an output file: it is extended in place, if its path has its beginning.
+	IsLog bool `protobuf:"varint,101,opt,name=is_log,json=isLog,proto3" json:"is_log,omitempty"`
 	// For an input directory with a live base: the true path of that.
 	BasePath []byte `protobuf:"bytes,80,opt,name=base_path,json=basePath,proto3" json:"base_path,omitempty"`
 	// For an input that comes from a live base: when the job first changed it.
@@ -1097,7 +1225,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1237,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1250,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{13}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -1251,6 +1379,20 @@ func (x *Entry) GetSharedInput() uint32 {
 	return 0
 }
 
+func (x *Entry) GetIsOmitted() bool {
+	if x != nil {
+		return x.IsOmitted
+	}
+	return false
+}
+
+func (x *Entry) GetIsLog() bool {
+	if x != nil {
+		return x.IsLog
+	}
+	return false
+}
+
 func (x *Entry) GetBasePath() []byte {
 	if x != nil {
 		return x.BasePath
@@ -1327,7 +1469,7 @@ type InputManifest struct {
 
 func (x *InputManifest) Reset() {
 	*x = InputManifest{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1481,7 @@ func (x *InputManifest) String() string {
 func (*InputManifest) ProtoMessage() {}
 
 func (x *InputManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1494,7 @@ func (x *InputManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputManifest.ProtoReflect.Descriptor instead.
 func (*InputManifest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InputManifest) GetId() string {
@@ -1418,7 +1560,7 @@ type InheritedChange struct {
 
 func (x *InheritedChange) Reset() {
 	*x = InheritedChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1572,7 @@ func (x *InheritedChange) String() string {
 func (*InheritedChange) ProtoMessage() {}
 
 func (x *InheritedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1585,7 @@ func (x *InheritedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChange.ProtoReflect.Descriptor instead.
 func (*InheritedChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InheritedChange) GetPath() []byte {
@@ -1521,7 +1663,7 @@ type VolumeIndex_Object struct {
 
 func (x *VolumeIndex_Object) Reset() {
 	*x = VolumeIndex_Object{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1675,7 @@ func (x *VolumeIndex_Object) String() string {
 func (*VolumeIndex_Object) ProtoMessage() {}
 
 func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1688,7 @@ func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeIndex_Object.ProtoReflect.Descriptor instead.
 func (*VolumeIndex_Object) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *VolumeIndex_Object) GetKey() *ObjectKey {
@@ -1614,7 +1756,16 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\tuses_slot\x18\x05 \x01(\bR\busesSlot\x12\x19\n" +
 	"\bis_saved\x18\x06 \x01(\bR\aisSaved\x12!\n" +
 	"\fis_exclusive\x18\a \x01(\bR\visExclusiveB\x10\n" +
-	"\x0e_append_offset\"\xd8\x01\n" +
+	"\x0e_append_offset\"\xd9\x01\n" +
+	"\n" +
+	"CloseState\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12\x1f\n" +
+	"\vclosed_size\x18\x02 \x01(\x06R\n" +
+	"closedSize\x12%\n" +
+	"\x0efirst_sequence\x18\x03 \x01(\x06R\rfirstSequence\x12'\n" +
+	"\x0fchange_sequence\x18\x04 \x01(\x06R\x0echangeSequence\x12\x17\n" +
+	"\ais_open\x18\x05 \x01(\bR\x06isOpen\x12%\n" +
+	"\x0eis_overwritten\x18\x06 \x01(\bR\risOverwritten\"\xf4\x01\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
@@ -1622,8 +1773,9 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\bis_input\x18\x04 \x01(\bR\aisInput\x12-\n" +
 	"\x12followed_directory\x18\n" +
 	" \x01(\x04R\x11followedDirectory\x12#\n" +
-	"\rfollowed_name\x18\v \x01(\fR\ffollowedName\x12\x17\n" +
-	"\ais_base\x18\f \x01(\bR\x06isBase\"\x98\x02\n" +
+	"\rfollowed_name\x18\v \x01(\fR\ffollowedName\x12\x1a\n" +
+	"\bsequence\x18( \x01(\x04R\bsequence\x12\x17\n" +
+	"\ais_base\x18\f \x01(\bR\x06isBase\"\xd1\x02\n" +
 	"\x05Inode\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.gang.jobfs.AttributesR\n" +
@@ -1634,7 +1786,9 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"lastCookie\x12\x1d\n" +
 	"\n" +
 	"open_ranks\x18\x05 \x03(\rR\topenRanks\x120\n" +
-	"\aextents\x18\x06 \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\x12)\n" +
+	"\aextents\x18\x06 \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\x127\n" +
+	"\vclose_state\x18( \x01(\v2\x16.gang.jobfs.CloseStateR\n" +
+	"closeState\x12)\n" +
 	"\x04live\x18\x1e \x01(\v2\x15.gang.jobfs.LiveStateR\x04live\">\n" +
 	"\n" +
 	"ExtentList\x12\x18\n" +
@@ -1663,14 +1817,16 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xb0\x01\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\x83\x02\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
 	"\n" +
-	"last_inode\x18\x03 \x01(\x04R\tlastInode\x122\n" +
+	"last_inode\x18\x03 \x01(\x04R\tlastInode\x12#\n" +
+	"\rlast_sequence\x18( \x01(\x06R\flastSequence\x12,\n" +
+	"\x12all_paths_sequence\x18) \x01(\x04R\x10allPathsSequence\x122\n" +
 	"\vbase_inputs\x18\x1e \x03(\v2\x11.gang.jobfs.EntryR\n" +
-	"baseInputs\"\x9b\b\n" +
+	"baseInputs\"\xd1\b\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -1690,7 +1846,10 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x12is_input_directory\x18\x0f \x01(\bR\x10isInputDirectory\x12!\n" +
 	"\fis_inherited\x18< \x01(\bR\visInherited\x12'\n" +
 	"\x0foriginal_offset\x18= \x01(\x04R\x0eoriginalOffset\x12!\n" +
-	"\fshared_input\x18F \x01(\rR\vsharedInput\x12\x1b\n" +
+	"\fshared_input\x18F \x01(\rR\vsharedInput\x12\x1d\n" +
+	"\n" +
+	"is_omitted\x18d \x01(\bR\tisOmitted\x12\x15\n" +
+	"\x06is_log\x18e \x01(\bR\x05isLog\x12\x1b\n" +
 	"\tbase_path\x18P \x01(\fR\bbasePath\x12*\n" +
 	"\x11first_change_time\x18Q \x01(\x03R\x0ffirstChangeTime\x12(\n" +
 	"\rappend_offset\x18R \x01(\x04H\x01R\fappendOffset\x88\x01\x01\x12!\n" +
@@ -1737,7 +1896,7 @@ func file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(Lock_Type)(0),             // 0: gang.jobfs.Lock.Type
 	(*Attributes)(nil),         // 1: gang.jobfs.Attributes
@@ -1745,18 +1904,19 @@ var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(*Whiteout)(nil),           // 3: gang.jobfs.Whiteout
 	(*TimeRange)(nil),          // 4: gang.jobfs.TimeRange
 	(*LiveState)(nil),          // 5: gang.jobfs.LiveState
-	(*Link)(nil),               // 6: gang.jobfs.Link
-	(*Inode)(nil),              // 7: gang.jobfs.Inode
-	(*ExtentList)(nil),         // 8: gang.jobfs.ExtentList
-	(*ObjectKey)(nil),          // 9: gang.jobfs.ObjectKey
-	(*VolumeIndex)(nil),        // 10: gang.jobfs.VolumeIndex
-	(*Lock)(nil),               // 11: gang.jobfs.Lock
-	(*HeldLock)(nil),           // 12: gang.jobfs.HeldLock
-	(*Tree)(nil),               // 13: gang.jobfs.Tree
-	(*Entry)(nil),              // 14: gang.jobfs.Entry
-	(*InputManifest)(nil),      // 15: gang.jobfs.InputManifest
-	(*InheritedChange)(nil),    // 16: gang.jobfs.InheritedChange
-	(*VolumeIndex_Object)(nil), // 17: gang.jobfs.VolumeIndex.Object
+	(*CloseState)(nil),         // 6: gang.jobfs.CloseState
+	(*Link)(nil),               // 7: gang.jobfs.Link
+	(*Inode)(nil),              // 8: gang.jobfs.Inode
+	(*ExtentList)(nil),         // 9: gang.jobfs.ExtentList
+	(*ObjectKey)(nil),          // 10: gang.jobfs.ObjectKey
+	(*VolumeIndex)(nil),        // 11: gang.jobfs.VolumeIndex
+	(*Lock)(nil),               // 12: gang.jobfs.Lock
+	(*HeldLock)(nil),           // 13: gang.jobfs.HeldLock
+	(*Tree)(nil),               // 14: gang.jobfs.Tree
+	(*Entry)(nil),              // 15: gang.jobfs.Entry
+	(*InputManifest)(nil),      // 16: gang.jobfs.InputManifest
+	(*InheritedChange)(nil),    // 17: gang.jobfs.InheritedChange
+	(*VolumeIndex_Object)(nil), // 18: gang.jobfs.VolumeIndex.Object
 }
 var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Attributes.base:type_name -> gang.jobfs.BaseReference
@@ -1764,26 +1924,27 @@ var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	3,  // 2: gang.jobfs.LiveState.whiteouts:type_name -> gang.jobfs.Whiteout
 	4,  // 3: gang.jobfs.LiveState.saved_times:type_name -> gang.jobfs.TimeRange
 	1,  // 4: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
-	6,  // 5: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
-	8,  // 6: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
-	5,  // 7: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
-	17, // 8: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
-	0,  // 9: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
-	11, // 10: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
-	7,  // 11: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
-	12, // 12: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	14, // 13: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
-	14, // 14: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	14, // 15: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	14, // 16: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	14, // 17: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	16, // 18: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	9,  // 19: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 5: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
+	9,  // 6: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
+	6,  // 7: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
+	5,  // 8: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
+	18, // 9: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	0,  // 10: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
+	12, // 11: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
+	8,  // 12: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
+	13, // 13: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
+	15, // 14: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
+	15, // 15: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	15, // 16: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	15, // 17: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	15, // 18: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	17, // 19: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	10, // 20: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
@@ -1793,15 +1954,15 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 	}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -119,9 +119,12 @@ type Request struct {
 	//	*Request_PrepareKill
 	//	*Request_OpenPipe
 	//	*Request_AbandonWritebacks
-	Operation     isRequest_Operation `protobuf_oneof:"operation"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*Request_CloseDescriptor
+	Operation isRequest_Operation `protobuf_oneof:"operation"`
+	// With release: the handle was open for writing.
+	ReleasesWriter bool `protobuf:"varint,101,opt,name=releases_writer,json=releasesWriter,proto3" json:"releases_writer,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -504,6 +507,22 @@ func (x *Request) GetAbandonWritebacks() bool {
 	return false
 }
 
+func (x *Request) GetCloseDescriptor() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_CloseDescriptor); ok {
+			return x.CloseDescriptor
+		}
+	}
+	return false
+}
+
+func (x *Request) GetReleasesWriter() bool {
+	if x != nil {
+		return x.ReleasesWriter
+	}
+	return false
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -666,6 +685,11 @@ type Request_AbandonWritebacks struct {
 	AbandonWritebacks bool `protobuf:"varint,44,opt,name=abandon_writebacks,json=abandonWritebacks,proto3,oneof"`
 }
 
+type Request_CloseDescriptor struct {
+	// A process closes a descriptor that is open for writing. Sent only after Response.tracks_closes.
+	CloseDescriptor bool `protobuf:"varint,100,opt,name=close_descriptor,json=closeDescriptor,proto3,oneof"`
+}
+
 func (*Request_Attach) isRequest_Operation() {}
 
 func (*Request_Detach) isRequest_Operation() {}
@@ -735,6 +759,8 @@ func (*Request_PrepareKill) isRequest_Operation() {}
 func (*Request_OpenPipe) isRequest_Operation() {}
 
 func (*Request_AbandonWritebacks) isRequest_Operation() {}
+
+func (*Request_CloseDescriptor) isRequest_Operation() {}
 
 // RangeRequest names a write that waits for a lease, and the writes that the client predicts.
 type RangeRequest struct {
@@ -1302,6 +1328,7 @@ type Open struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	RequiredAccess uint32                 `protobuf:"varint,1,opt,name=required_access,json=requiredAccess,proto3" json:"required_access,omitempty"`
 	Truncate       bool                   `protobuf:"varint,2,opt,name=truncate,proto3" json:"truncate,omitempty"`
+	IsWritable     bool                   `protobuf:"varint,3,opt,name=is_writable,json=isWritable,proto3" json:"is_writable,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1346,6 +1373,13 @@ func (x *Open) GetRequiredAccess() uint32 {
 func (x *Open) GetTruncate() bool {
 	if x != nil {
 		return x.Truncate
+	}
+	return false
+}
+
+func (x *Open) GetIsWritable() bool {
+	if x != nil {
+		return x.IsWritable
 	}
 	return false
 }
@@ -2421,8 +2455,10 @@ type Response struct {
 	HolderHostPid uint32 `protobuf:"varint,41,opt,name=holder_host_pid,json=holderHostPid,proto3" json:"holder_host_pid,omitempty"`
 	// For register_mapping: another mount may be storing to a mapping.
 	HasOtherWriter bool `protobuf:"varint,42,opt,name=has_other_writer,json=hasOtherWriter,proto3" json:"has_other_writer,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For attach: the job publishes files, so the server must learn the order in which they are closed.
+	TracksCloses  bool `protobuf:"varint,100,opt,name=tracks_closes,json=tracksCloses,proto3" json:"tracks_closes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -2602,12 +2638,19 @@ func (x *Response) GetHasOtherWriter() bool {
 	return false
 }
 
+func (x *Response) GetTracksCloses() bool {
+	if x != nil {
+		return x.TracksCloses
+	}
+	return false
+}
+
 var File_internal_storage_jobfs_jobfspb_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"-internal/storage/jobfs/jobfspb/protocol.proto\x12\n" +
-	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xa0\r\n" +
+	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xf6\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\aone_way\x18\x02 \x01(\bR\x06oneWay\x12\x14\n" +
@@ -2651,7 +2694,9 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x0eunlock_appends\x18) \x01(\bH\x00R\runlockAppends\x12#\n" +
 	"\fprepare_kill\x18* \x01(\bH\x00R\vprepareKill\x12\x1d\n" +
 	"\topen_pipe\x18+ \x01(\rH\x00R\bopenPipe\x12/\n" +
-	"\x12abandon_writebacks\x18, \x01(\bH\x00R\x11abandonWritebacksB\v\n" +
+	"\x12abandon_writebacks\x18, \x01(\bH\x00R\x11abandonWritebacks\x12+\n" +
+	"\x10close_descriptor\x18d \x01(\bH\x00R\x0fcloseDescriptor\x12'\n" +
+	"\x0freleases_writer\x18e \x01(\bR\x0ereleasesWriterB\v\n" +
 	"\toperation\"\xaa\x01\n" +
 	"\fRangeRequest\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
@@ -2700,10 +2745,12 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x05_sizeB\x0e\n" +
 	"\f_access_timeB\x14\n" +
 	"\x12_modification_timeB\v\n" +
-	"\t_group_id\"K\n" +
+	"\t_group_id\"l\n" +
 	"\x04Open\x12'\n" +
 	"\x0frequired_access\x18\x01 \x01(\rR\x0erequiredAccess\x12\x1a\n" +
-	"\btruncate\x18\x02 \x01(\bR\btruncate\"\xce\x01\n" +
+	"\btruncate\x18\x02 \x01(\bR\btruncate\x12\x1f\n" +
+	"\vis_writable\x18\x03 \x01(\bR\n" +
+	"isWritable\"\xce\x01\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12%\n" +
@@ -2789,7 +2836,7 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\fInvalidation\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\x89\b\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xae\b\n" +
 	"\bResponse\x12*\n" +
 	"\x06recall\x18\x01 \x01(\v2\x12.gang.jobfs.RecallR\x06recall\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x14\n" +
@@ -2812,7 +2859,8 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x04path\x18F \x03(\v2\x19.gang.jobfs.PathComponentR\x04path\x12!\n" +
 	"\fwrite_offset\x18( \x01(\x04R\vwriteOffset\x12&\n" +
 	"\x0fholder_host_pid\x18) \x01(\rR\rholderHostPid\x12(\n" +
-	"\x10has_other_writer\x18* \x01(\bR\x0ehasOtherWriter\x1aB\n" +
+	"\x10has_other_writer\x18* \x01(\bR\x0ehasOtherWriter\x12#\n" +
+	"\rtracks_closes\x18d \x01(\bR\ftracksCloses\x1aB\n" +
 	"\x14VolumeAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*>\n" +
@@ -2958,6 +3006,7 @@ func file_internal_storage_jobfs_jobfspb_protocol_proto_init() {
 		(*Request_PrepareKill)(nil),
 		(*Request_OpenPipe)(nil),
 		(*Request_AbandonWritebacks)(nil),
+		(*Request_CloseDescriptor)(nil),
 	}
 	file_internal_storage_jobfs_jobfspb_protocol_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_protocol_proto_msgTypes[23].OneofWrappers = []any{

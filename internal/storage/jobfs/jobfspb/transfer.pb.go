@@ -344,9 +344,13 @@ type Record_Header struct {
 	// Output only: InputManifest.id.
 	InputId string `protobuf:"bytes,2,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
 	// Input only: the size of the job's standard input, whose contents follow the last file's.
-	StdinSize     *uint64 `protobuf:"varint,4,opt,name=stdin_size,json=stdinSize,proto3,oneof" json:"stdin_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StdinSize *uint64 `protobuf:"varint,4,opt,name=stdin_size,json=stdinSize,proto3,oneof" json:"stdin_size,omitempty"`
+	// Output only: the entries appear in the order of the listing, once all have been received.
+	IsOrdered bool `protobuf:"varint,5,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
+	// Output only: nothing is removed unless an entry needs its path, and no attributes are updated.
+	DefersRemovals bool `protobuf:"varint,6,opt,name=defers_removals,json=defersRemovals,proto3" json:"defers_removals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record_Header) Reset() {
@@ -398,6 +402,20 @@ func (x *Record_Header) GetStdinSize() uint64 {
 		return *x.StdinSize
 	}
 	return 0
+}
+
+func (x *Record_Header) GetIsOrdered() bool {
+	if x != nil {
+		return x.IsOrdered
+	}
+	return false
+}
+
+func (x *Record_Header) GetDefersRemovals() bool {
+	if x != nil {
+		return x.DefersRemovals
+	}
+	return false
 }
 
 // Update changes the mode, group or modification time of an input whose contents are unchanged.
@@ -527,7 +545,7 @@ var File_internal_storage_jobfs_jobfspb_transfer_proto protoreflect.FileDescript
 const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"-internal/storage/jobfs/jobfspb/transfer.proto\x12\n" +
-	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\x8c\x06\n" +
+	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xd4\x06\n" +
 	"\x06Record\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.gang.jobfs.Record.HeaderH\x00R\x06header\x12)\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.gang.jobfs.EntryH\x00R\x05entry\x12-\n" +
@@ -541,12 +559,15 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\rend_of_stream\x18\t \x01(\bH\x00R\vendOfStream\x128\n" +
 	"\rnewer_version\x18\v \x01(\v2\x11.gang.jobfs.EntryH\x00R\fnewerVersion\x12%\n" +
 	"\x0econtent_digest\x18\n" +
-	" \x01(\fR\rcontentDigest\x1a\x83\x01\n" +
+	" \x01(\fR\rcontentDigest\x1a\xcb\x01\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\binput_id\x18\x02 \x01(\tR\ainputId\x12\"\n" +
 	"\n" +
-	"stdin_size\x18\x04 \x01(\x04H\x00R\tstdinSize\x88\x01\x01B\r\n" +
+	"stdin_size\x18\x04 \x01(\x04H\x00R\tstdinSize\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"is_ordered\x18\x05 \x01(\bR\tisOrdered\x12'\n" +
+	"\x0fdefers_removals\x18\x06 \x01(\bR\x0edefersRemovalsB\r\n" +
 	"\v_stdin_sizeJ\x04\b\x03\x10\x04\x1a\x9f\x01\n" +
 	"\x06Update\x12'\n" +
 	"\x05input\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\x05input\x12\x12\n" +

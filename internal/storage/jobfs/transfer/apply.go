@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,7 +112,7 @@ func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options App
 	a := &applier{
 		options: options, lease: l, root: l.root, stream: stream, changes: changes,
 		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, isLinkTarget: map[string]bool{}, inputLinks: map[string]origin{}, attachedRoots: map[string]bool{},
-		finalModes: map[string]fs.FileMode{}, finalTimes: map[string]int64{}, unsyncedPaths: map[string]bool{}, buffer: make([]byte, digestBufferBytes),
+		finalModes: map[string]fs.FileMode{}, finalTimes: map[string]int64{}, unsyncedPaths: map[string]bool{}, stagedPaths: map[string]string{}, buffer: make([]byte, digestBufferBytes),
 	}
 	a.syncs.SetLimit(maxConcurrentSyncCount)
 	if a.record, err = l.loadRecord(); err == nil {
@@ -151,6 +152,9 @@ type applier struct {
 	temporaryPaths []string
 	// removalDirectory is the temporary directory through which files are being removed, or "".
 	removalDirectory string
+	stagedEntries    []stagedEntry
+	// stagedPaths maps the local path of each of those to its temporary path.
+	stagedPaths map[string]string
 	// keepsInputs is set if the record could not be saved.
 	keepsInputs bool
 	// unsyncedPaths has the local paths whose entries or attributes changed since the last syncChanges.
@@ -213,7 +217,10 @@ func (a *applier) applyStream() error {
 	if err := a.stream.ReadEnd(); err != nil {
 		return err
 	}
-	if err := a.syncChanges(nil); err != nil {
+	if err := a.installStagedEntries(); err != nil {
+		return err
+	}
+	if err := a.syncChanges(nil); err != nil || a.changes.DefersRemovals {
 		return err
 	}
 	if err := a.applyRemovals(otherRemovals); err != nil {
@@ -238,6 +245,9 @@ func (a *applier) appendWarning(warning string) {
 }
 
 func (a *applier) writeEntry(entry *jobfspb.Entry) error {
+	if entry.IsOmitted {
+		return nil
+	}
 	if a.options.LaterChanges.isSuperseded(string(entry.Path)) {
 		return a.skipEntry(entry)
 	}
@@ -268,7 +278,11 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 		return err
 	}
 	// The name also remains after an exchange, and after a rename onto a hard link of the same inode.
-	defer func() { _ = a.root.Remove(temporaryPath) }()
+	if a.changes.IsOrdered {
+		a.temporaryPaths, a.stagedPaths[localPath] = append(a.temporaryPaths, temporaryPath), temporaryPath
+	} else {
+		defer func() { _ = a.root.Remove(temporaryPath) }()
+	}
 	linkTarget := a.localPaths[string(entry.HardLinkTarget)]
 	_, isInputLink := a.inputLinks[linkTarget]
 	switch {
@@ -277,7 +291,7 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	case dirformat.IsPipe(entry.Mode):
 		err = a.root.createPipe(temporaryPath, a.getPermissions(entry.Mode))
 	case !HasContents(entry):
-		err = a.root.Link(linkTarget, temporaryPath)
+		err = a.root.Link(cmp.Or(a.stagedPaths[linkTarget], linkTarget), temporaryPath)
 	case a.linkInput(entry.LinkedInput, temporaryPath):
 		isInputLink, err = true, a.discardContents(entry)
 	default:
@@ -286,7 +300,7 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 			return err
 		}
 		defer a.startSync(file)
-		if err = a.writeFile(entry, file, temporaryPath, a.readACL(localPath, existing)); err == nil && existing != nil {
+		if err = a.writeFile(entry, file, temporaryPath, a.readACL(localPath, existing)); err == nil && existing != nil && !a.changes.IsOrdered {
 			// A power loss must leave the old or the new version.
 			err = a.lease.runLongCall(file.Sync)
 		}
@@ -298,14 +312,13 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 		a.setGroup(temporaryPath, entry)
 		_ = a.root.setModificationTime(temporaryPath, entry.ModificationTime) // Not every file system has times for links.
 	}
-	kind, err := a.installEntry(entry, temporaryPath, localPath)
-	if err != nil {
-		return err
+	staged := stagedEntry{entry, temporaryPath, localPath, isInputLink}
+	if !a.changes.IsOrdered {
+		return a.installStagedEntry(staged)
 	}
-	if isInputLink {
-		a.inputLinks[localPath] = kind
+	if a.stagedEntries = append(a.stagedEntries, staged); isInputLink {
+		a.inputLinks[localPath] = originUnknown
 	}
-	a.summary.WrittenFileCount++
 	return nil
 }
 

@@ -18,7 +18,7 @@ import (
 func (a *applier) recordIntent() error {
 	var directories []string
 	for _, entry := range a.changes.Entries {
-		if !dirformat.IsDirectory(entry.Mode) {
+		if !dirformat.IsDirectory(entry.Mode) && !entry.IsOmitted {
 			directories = append(directories, path.Dir(string(entry.Path)))
 		}
 	}
@@ -29,7 +29,9 @@ func (a *applier) recordIntent() error {
 		return err
 	}
 	for _, entry := range a.changes.Entries {
-		a.planEntry(entry)
+		if !entry.IsOmitted {
+			a.planEntry(entry)
+		}
 	}
 	for _, input := range a.changes.Removals {
 		name := string(input.Path)

@@ -3,7 +3,6 @@ package transfer
 import (
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
@@ -27,10 +26,10 @@ func (a *applier) isInLiveBase(localPath string) bool {
 	return slices.ContainsFunc(a.options.Roots, func(root Root) bool { return root.HasLiveBase && pathname.IsWithin(localPath, root.Path) })
 }
 
-const conflictPrefix = "conflict: "
+const conflictPrefix = dirformat.ConflictPrefix
 
 // IsConflict reports whether a warning says that the job and someone else have both changed a path of a live base, which is an error.
-func IsConflict(warning string) bool { return strings.HasPrefix(warning, conflictPrefix) }
+func IsConflict(warning string) bool { return dirformat.IsConflict(warning) }
 
 // addConflict puts the first conflict before all other warnings, of which the job's record keeps only a few.
 func (a *applier) addConflict(message string) {
@@ -52,7 +51,7 @@ func (a *applier) planOriginals() map[string]string {
 		isRemoved[string(input.Path)] = true
 	}
 	for _, entry := range a.changes.Entries {
-		if entry.ReplacedInput != nil && entry.AppendOffset == nil && !entry.IsRestoredInput {
+		if entry.ReplacedInput != nil && entry.AppendOffset == nil && !entry.IsRestoredInput && !entry.IsOmitted {
 			inputs = append(inputs, entry.ReplacedInput)
 		}
 	}

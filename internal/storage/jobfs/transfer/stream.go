@@ -37,7 +37,7 @@ func isValidPath(name []byte) bool {
 
 // HasContents reports whether the stream carries data for entry after the listing.
 func HasContents(entry *jobfspb.Entry) bool {
-	return dirformat.IsRegular(entry.Mode) && len(entry.HardLinkTarget) == 0
+	return dirformat.IsRegular(entry.Mode) && len(entry.HardLinkTarget) == 0 && !entry.IsOmitted
 }
 
 // Listing is the part of a stream that precedes the file contents.
@@ -50,6 +50,8 @@ type Listing struct {
 	Removals []*jobfspb.Entry
 	Updates  []*jobfspb.Record_Update
 	Warnings []string
+	// These are the fields of jobfspb.Record_Header.
+	IsOrdered, DefersRemovals bool
 }
 
 // ListFiles returns the entries whose contents follow the listing, in order.
@@ -105,7 +107,7 @@ func WriteStream(ctx context.Context, w io.Writer, contents *Listing, readFile f
 }
 
 func (l *Listing) encode() []*jobfspb.Record {
-	header := &jobfspb.Record_Header{FormatVersion: dirformat.Version, InputId: l.InputID}
+	header := &jobfspb.Record_Header{FormatVersion: dirformat.Version, InputId: l.InputID, IsOrdered: l.IsOrdered, DefersRemovals: l.DefersRemovals}
 	if l.Stdin != nil {
 		header.StdinSize = &l.Stdin.Size
 	}
@@ -165,7 +167,7 @@ func (r *StreamReader) ReadListing(maxRecordCount int) (*Listing, error) {
 	if version := record.GetHeader().GetFormatVersion(); version != dirformat.Version {
 		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidStream, version, dirformat.Version)
 	}
-	result := &Listing{InputID: record.GetHeader().InputId}
+	result := &Listing{InputID: record.GetHeader().InputId, IsOrdered: record.GetHeader().IsOrdered, DefersRemovals: record.GetHeader().DefersRemovals}
 	if size := record.GetHeader().StdinSize; size != nil {
 		if result.Stdin, err = newStdinEntry(*size); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidStream, err)

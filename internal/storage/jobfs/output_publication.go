@@ -1,0 +1,182 @@
+package jobfs
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"path"
+	"slices"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// Publication makes an export leave out what earlier ones have published, and order the rest by completion.
+type Publication struct {
+	Paths PublishedPaths
+	// Sequence is that of the job's newest PublicationResult, or 0.
+	Sequence uint64
+	// IsFinal selects all changes that are not published, for the output of a job that has ended.
+	IsFinal bool
+	// A file that was closed, opened again and overwritten has lost its closed version. The files that were closed after it wait for it.
+	// With PublishesOpenFiles it is published as it is, if a file or a message to the outside may wait.
+	PublishesOpenFiles bool
+
+	// Result is set by the export.
+	Result PublicationResult
+}
+
+// PublicationResult describes what an export has selected.
+type PublicationResult struct {
+	// Everything up to this sequence is published once the stream has been applied.
+	Sequence uint64
+	// BlockingPath is the job path of an open file for which something waits, or "".
+	BlockingPath string
+}
+
+// HasSentMessages reports whether the job had called Server.WaitForPublication before the snapshot in image.
+func HasSentMessages(ctx context.Context, image sparse.Reader) (bool, error) {
+	saved := &jobfspb.Tree{}
+	err := sparse.ReadMessage(ctx, image, treeExtent, dirformat.Version, saved)
+	return saved.AllPathsSequence > 0, err
+}
+
+// plannedEntry is an entry with its node, and the sequence at which it last became complete at its path.
+type plannedEntry struct {
+	*jobfspb.Entry
+	node     *inode
+	sequence uint64
+	// isNew means that this export is the first that may write this version.
+	isNew bool
+}
+
+// listPlannedEntries returns one element for each of entries, in which a directory precedes its contents.
+func listPlannedEntries(current *tree, entries []*jobfspb.Entry) []*plannedEntry {
+	planned, directories := make([]*plannedEntry, len(entries)), map[string]*plannedEntry{}
+	for index, entry := range entries {
+		p, name := &plannedEntry{Entry: entry, node: current.inodes[rootInode]}, string(entry.Path)
+		if index > 0 {
+			parent := directories[path.Dir(name)]
+			named := parent.node.children.byName[path.Base(name)]
+			p.node, p.sequence = named.child, max(parent.sequence, named.sequence, named.child.closeState.sequence)
+		}
+		if planned[index] = p; p.node.children != nil {
+			directories[name] = p
+		}
+	}
+	return planned
+}
+
+// hasClosedVersion is false for a file that is open for writing, unless it was closed with some data before.
+func (e *plannedEntry) hasClosedVersion() bool {
+	state := e.node.closeState
+	return !state.isOpen || state.sequence > 0 && state.closedSize > 0 || state.changeSequence == 0
+}
+
+func (e *plannedEntry) isOverwritten() bool {
+	return e.node.closeState.isOpen && e.node.closeState.isOverwritten
+}
+
+// selectEntries omits and orders the entries that finder has listed.
+func (p *Publication) selectEntries(current *tree, finder *changeFinder) {
+	changes := &finder.changes
+	planned := listPlannedEntries(current, changes.Entries)
+	isPublished := func(jobPath string) bool { return current.allPathsSequence > 0 || p.Paths.contains(jobPath) }
+	p.Result = PublicationResult{Sequence: current.lastSequence}
+	for _, e := range planned {
+		name, published := string(e.Path), p.Sequence
+		if !p.Paths.contains(name) && (current.allPathsSequence == 0 || published < current.allPathsSequence) {
+			published = 0
+		}
+		state := e.node.closeState
+		switch e.IsLog = slices.Contains(p.Paths.Logs, name) && dirformat.IsRegular(e.Mode); {
+		case p.IsFinal:
+			// Hard links are written together, and directories get their attributes.
+			e.isNew = e.sequence == 0 || max(e.sequence, state.changeSequence) > published || state.isOpen || len(e.node.links) > 1 || e.node.children != nil
+		case e.IsLog:
+			e.isNew = max(e.sequence, state.changeSequence) > p.Sequence
+		case e.node.children != nil:
+			e.isNew = isPublished(name) && (max(e.sequence, state.changeSequence) > published || e.IsRestoredInput && published == 0)
+		default:
+			e.isNew = isPublished(name) && e.hasClosedVersion() && (e.sequence > published || e.IsRestoredInput && published == 0)
+		}
+	}
+	if !p.IsFinal {
+		p.deferEntries(planned, current.allPathsSequence > 0)
+		isUnselected := func(input *jobfspb.Entry) bool { return !isPublished(string(input.Path)) }
+		changes.Removals = slices.DeleteFunc(changes.Removals, isUnselected)
+		changes.Updates = slices.DeleteFunc(changes.Updates, func(update *jobfspb.Record_Update) bool { return isUnselected(update.Input) })
+		changes.Warnings, changes.DefersRemovals = nil, p.Result.BlockingPath != ""
+	}
+	changes.IsOrdered = true
+	orderEntries(planned, finder)
+}
+
+// deferEntries leaves out the files that have lost their closed version and what follows them, and cuts those that were only appended to.
+func (p *Publication) deferEntries(planned []*plannedEntry, sendsMessages bool) {
+	var blocking *plannedEntry
+	blockedSequence, lastClosed := uint64(math.MaxUint64), uint64(0)
+	for _, e := range planned {
+		switch first := max(e.node.closeState.firstSequence, p.Sequence+1); {
+		case !e.isNew || e.IsLog:
+		case !e.isOverwritten():
+			lastClosed = max(lastClosed, e.sequence)
+			if state := e.node.closeState; state.isOpen && state.sequence > 0 {
+				e.Size = max(state.closedSize, e.GetAppendOffset())
+			}
+		case first < blockedSequence:
+			blocking, blockedSequence = e, first
+		}
+	}
+	isAwaited := blocking != nil && (lastClosed >= blockedSequence || sendsMessages)
+	if blocking == nil || isAwaited && p.PublishesOpenFiles {
+		return
+	}
+	if p.Result.Sequence = blockedSequence - 1; isAwaited {
+		p.Result.BlockingPath = string(blocking.Path)
+	}
+	for _, e := range planned {
+		e.isNew = e.isNew && (e.IsLog || e.sequence < blockedSequence && !e.isOverwritten())
+	}
+}
+
+// orderEntries lists the directories, then the files in the order of their completion, and then the logs. It assigns the hard links anew.
+func orderEntries(planned []*plannedEntry, finder *changeFinder) {
+	isNeeded := map[string]bool{".": true}
+	for _, e := range slices.Backward(planned) {
+		if name := string(e.Path); e.isNew || isNeeded[name] {
+			isNeeded[path.Dir(name)] = true
+		} else {
+			e.IsOmitted = true
+		}
+	}
+	getPosition := func(e *plannedEntry) uint64 {
+		switch {
+		case e.node.children != nil:
+			return 0
+		case e.IsLog:
+			return math.MaxUint64
+		}
+		return 1 + e.sequence
+	}
+	slices.SortStableFunc(planned, func(first, second *plannedEntry) int {
+		// The files of a renamed directory keep their own order.
+		return cmp.Or(cmp.Compare(getPosition(first), getPosition(second)), cmp.Compare(first.node.closeState.sequence, second.node.closeState.sequence))
+	})
+	linkedInputs, firstPaths := map[*inode]*jobfspb.Entry{}, map[*inode][]byte{}
+	for entry, node := range finder.files {
+		linkedInputs[node] = entry.LinkedInput
+	}
+	for index, e := range planned {
+		if finder.changes.Entries[index] = e.Entry; !dirformat.IsRegular(e.Mode) {
+			continue
+		}
+		if e.HardLinkTarget = nil; e.IsOmitted {
+			continue
+		}
+		if e.HardLinkTarget = firstPaths[e.node]; e.HardLinkTarget == nil {
+			firstPaths[e.node], finder.files[e.Entry], e.LinkedInput = e.Path, e.node, linkedInputs[e.node]
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package jobfs
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
+)
+
+// publishingJob has a live working directory, to which it publishes.
+type publishingJob struct {
+	*testJob
+	t        *testing.T
+	mounts   []testMount
+	sequence uint64
+	result   PublicationResult
+}
+
+func startPublishingJob(t *testing.T, files map[string]string, paths PublishedPaths) *publishingJob {
+	j := &publishingJob{testJob: startLiveJob(t, createFiles(t.TempDir(), files)), t: t}
+	j.publishedPaths = paths
+	j.restartMounts()
+	return j
+}
+
+func (j *publishingJob) restartMounts() {
+	j.restart()
+	j.server.RecordPublication(j.sequence)
+	j.mounts = []testMount{j.mount(0, 0), j.mount(1, 1)}
+}
+
+// publish takes a checkpoint and applies it. It returns the paths that were written, other than directories, in order.
+func (j *publishingJob) publish(publication Publication) string {
+	j.t.Helper()
+	j.checkpoint(j.mounts...)
+	publication.Paths, publication.Sequence = j.publishedPaths, j.sequence
+	lease := must(transfer.AcquireLease(context.Background(), j.workingDirectory, "job", nil))
+	defer lease.Release()
+	var stream bytes.Buffer
+	check(ExportChangesWith(context.Background(), j.mergeImages(), Additions{Publication: &publication}, &stream, must(lease.ListDisplacedInputs())...))
+	var names []string
+	for _, entry := range must(transfer.NewStreamReader(context.Background(), bytes.NewReader(stream.Bytes())).ReadListing(1 << 20)).Entries {
+		if !entry.IsOmitted && !dirformat.IsDirectory(entry.Mode) {
+			names = append(names, string(entry.Path))
+		}
+	}
+	options := transfer.ApplyOptions{WorkingDirectory: j.workingDirectory, HasLiveWorkingDirectory: true, IsFinal: publication.IsFinal}
+	if summary := must(lease.ApplyChanges(context.Background(), &stream, options)); len(summary.Warnings) > 0 {
+		j.t.Errorf("warnings: %q", summary.Warnings)
+	}
+	j.sequence, j.result = publication.Result.Sequence, publication.Result
+	j.server.RecordPublication(j.sequence)
+	return strings.Join(names, " ")
+}
+
+func (j *publishingJob) expectPublished(expected string) {
+	j.t.Helper()
+	expectEqual(j.t, "the published files", j.publish(Publication{}), expected)
+}
+
+// readPublished returns "absent" for a file that does not exist.
+func (j *publishingJob) readPublished(name string) string {
+	contents, err := os.ReadFile(filepath.Join(j.workingDirectory, name))
+	if os.IsNotExist(err) {
+		return "absent"
+	}
+	return string(must(contents, err))
+}
+
+func (j *publishingJob) openAndWrite(name string, flags int, text string) int {
+	descriptor := j.mounts[0].open(name, unix.O_RDWR|flags)
+	must(unix.Write(descriptor, []byte(text)))
+	return descriptor
+}
+
+func TestClosedFilesArePublishedOnceInTheOrderOfTheirCloses(t *testing.T) {
+	j := startPublishingJob(t, map[string]string{"products/old": "old", "grid": "grid"}, PublishedPaths{Trees: []string{"products"}})
+	open := j.openAndWrite("products/open", unix.O_CREAT, "part")
+	late := j.openAndWrite("products/late", unix.O_CREAT, "late")
+	j.mounts[0].runScript(t, "mkdir staging; echo 1 >staging/z; echo 2 >staging/a; echo scratch >scratch; rm grid")
+	expectEqual(t, "the demand before a published path has changed", j.server.GetPublicationDemand(), DemandNone)
+	j.mounts[1].writeText("products/y", "y")
+	check(unix.Close(late))
+	j.mounts[1].runScript(t, "mv staging products/hour; ln -s y products/link; rm products/old; : >products/done")
+	expectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandChanged)
+	j.expectPublished("products/y products/late products/hour/z products/hour/a products/link products/done")
+	expectEqual(t, "the demand after the cut", j.server.GetPublicationDemand(), DemandNone)
+	expectEqual(t, "the other files", fmt.Sprint(j.readPublished("products/old"), j.readPublished("products/open"), j.readPublished("scratch"), j.readPublished("grid")), "absentabsentabsentgrid")
+
+	check(os.Remove(filepath.Join(j.workingDirectory, "products/late")))
+	j.expectPublished("")
+	check(unix.Close(open))
+	j.mounts[1].runScript(t, "chmod 600 products/y; rm -r products/hour")
+	j.expectPublished("products/open products/y")
+	expectEqual(t, "the final output", j.publish(Publication{IsFinal: true}), "scratch")
+	expectEqual(t, "the files", fmt.Sprint(j.readPublished("products/hour/a"), j.readPublished("products/late"), j.readPublished("grid"), j.readPublished("products/open")), "absentabsentabsentpart")
+}
+
+func TestReopenedFileKeepsItsPositionInTheOrder(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	for _, name := range []string{"appended", "first", "overwritten", "marker"} {
+		j.mounts[0].writeText(name, "closed")
+	}
+	j.mounts[0].writeText("created", "")
+	descriptors := []int{j.openAndWrite("appended", unix.O_APPEND, " open"), j.openAndWrite("overwritten", unix.O_TRUNC, "open"), j.openAndWrite("created", 0, "open")}
+	j.expectPublished("appended first")
+	expectEqual(t, "the blocking path", j.result.BlockingPath, "overwritten")
+	expectEqual(t, "the file that was only appended to", j.readPublished("appended"), "closed")
+	j.expectPublished("")
+	expectEqual(t, "the files after the timeout", j.publish(Publication{PublishesOpenFiles: true}), "overwritten marker")
+	j.mounts[1].writeText("next", "next")
+	j.expectPublished("next")
+	for _, descriptor := range descriptors {
+		check(unix.Close(descriptor))
+	}
+	j.expectPublished("appended overwritten created")
+	expectEqual(t, "the file after its close", j.readPublished("appended"), "closed open")
+}
+
+func TestOverwrittenFileForWhichNothingWaitsStaysUnpublished(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	j.mounts[0].writeText("restart", "one")
+	j.expectPublished("restart")
+	j.mounts[0].writeText("restart", "two")
+	descriptor := j.openAndWrite("restart", unix.O_TRUNC, "th")
+	expectEqual(t, "the published files", j.publish(Publication{PublishesOpenFiles: true})+j.result.BlockingPath+j.readPublished("restart"), "one")
+	check(unix.Close(descriptor))
+	j.expectPublished("restart")
+}
+
+func TestOpenFileStaysOpenThroughARestartAndAMove(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	descriptor := j.openAndWrite("history", unix.O_CREAT, "part")
+	j.expectPublished("")
+	reopen := func(host int) (testMount, int) {
+		mount := j.mountWithConfig(host, MountConfig{Rank: 0, Restoring: true})
+		return mount, mount.open("history", unix.O_RDWR)
+	}
+	j.restart()
+	_ = unix.Close(descriptor) // Its mount is gone.
+	source, descriptor := reopen(0)
+	check(source.FinishRestore(context.Background()))
+	j.mounts = []testMount{source}
+	j.expectPublished("")
+
+	destination, movedDescriptor := reopen(1)
+	source.Disconnect()
+	_ = unix.Close(descriptor)
+	check(destination.FinishRestore(context.Background()))
+	j.mounts = []testMount{destination}
+	j.expectPublished("")
+
+	// The destination of a move that has not committed does not keep the file open.
+	abandoned, abandonedDescriptor := reopen(0)
+	abandoned.flush()
+	check(unix.Close(movedDescriptor))
+	j.expectPublished("history")
+	check(unix.Close(abandonedDescriptor))
+}
+
+func TestLogIsExtendedInPlace(t *testing.T) {
+	j := startPublishingJob(t, map[string]string{"log": "an earlier job's"}, PublishedPaths{Logs: []string{"log"}})
+	descriptor := j.openAndWrite("log", unix.O_TRUNC|unix.O_APPEND, "one ")
+	j.expectPublished("log")
+	follower := must(os.Open(filepath.Join(j.workingDirectory, "log")))
+	defer follower.Close()
+	j.expectPublished("")
+	must(unix.Write(descriptor, []byte("two ")))
+	j.mounts[0].flush()
+	expectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandChanged)
+	j.expectPublished("log")
+	must(unix.Write(descriptor, []byte("three")))
+	check(unix.Close(descriptor))
+	j.publish(Publication{IsFinal: true})
+	expectEqual(t, "the log that a reader follows", string(must(readDescriptor(int(follower.Fd())))), "one two three")
+}
+
+func TestMessageWaitsForTheFilesOfAllPaths(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{Trees: []string{"products"}})
+	j.mounts[1].writeText("early", "early")
+	j.expectPublished("")
+	for _, expected := range []string{"early late", "late"} {
+		j.mounts[1].writeText("late", "late")
+		demanded, result := make(chan struct{}, 8), make(chan error)
+		go func() { result <- j.server.WaitForPublication(t.Context(), func() { demanded <- struct{}{} }) }()
+		select {
+		case <-demanded:
+		case err := <-result:
+			t.Fatalf("the wait ended before the publication, with error %v", err)
+		}
+		expectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandAwaited)
+		j.expectPublished(expected)
+		check(<-result)
+		check(j.server.WaitForPublication(t.Context(), func() { t.Error("a second message needs a cut") }))
+	}
+}
+
+// Whatever was published in between, the result is that of the same commands on a local directory.
+func TestPublicationsEndWithTheJobsFiles(t *testing.T) {
+	commands := []string{
+		"echo $N >$A", "echo $N >>$A", "rm -rf $A", "mv -T $A $B", "mkdir -p $A", "ln $A $B", "ln -s missing $A", "chmod 700 $A", "truncate -s 1 $A", "{ cp -T $A $B && touch -d @1000 $B; }",
+	}
+	names := []string{"p/a", "p/b", "p/a/c", "p/b/c", "p/input", "q", "q/a", "p"}
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inputs := map[string]string{"p/input": "input", "q/a": "input"}
+			paths := PublishedPaths{All: seed%2 == 0, Trees: []string{"p"}}
+			j, reference, random := startPublishingJob(t, inputs, paths), createFiles(t.TempDir(), inputs), rand.New(rand.NewPCG(seed, 0))
+			selectOne := func(choices []string) string { return choices[random.IntN(len(choices))] }
+			for round := range 6 {
+				script := "set +e; exec 2>/dev/null"
+				for step := range 8 {
+					replacer := strings.NewReplacer("$N", fmt.Sprint(round, ".", step), "$A", selectOne(names), "$B", selectOne(names))
+					script += replacer.Replace("\n[ -L $A -o -L $B ] || " + selectOne(commands))
+				}
+				t.Log(script)
+				j.mounts[random.IntN(2)].runScript(t, script+"\ntrue")
+				runOnHost(reference, script+"\ntrue")
+				j.publish(Publication{IsFinal: round == 5})
+				if round == 5 || paths.All {
+					expectTree(t, j.workingDirectory, describeTree(reference))
+				} else if round == 2 {
+					j.restartMounts()
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,313 @@
+package jobfs
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// For a job that publishes files, the server numbers the events by which a file becomes complete: the last close after
+// writing, a change while nobody has it open for writing, and a new name. An image has these sequences, so that ExportPublication
+// can select and order what is new without any other record.
+
+// PublishedPaths selects job paths.
+type PublishedPaths struct {
+	// All selects every path. Otherwise Trees has the tops of those that are selected.
+	All   bool
+	Trees []string
+	// Logs are published even while they are open for writing.
+	Logs []string
+}
+
+// NewPublishedPaths converts the published_paths and published_logs of a job.
+func NewPublishedPaths(workingDirectory string, truePaths, logs []string) (p PublishedPaths) {
+	workingDirectory = path.Clean(workingDirectory)
+	for _, truePath := range truePaths {
+		p.All, p.Trees = p.All || truePath == "/", append(p.Trees, dirformat.GetJobPath(workingDirectory, truePath))
+		if !isAtOrBelow(truePath, workingDirectory) && isAtOrBelow(workingDirectory, truePath) {
+			p.Trees = append(p.Trees, ".")
+		}
+	}
+	for _, log := range logs {
+		p.Logs = append(p.Logs, dirformat.GetJobPath(workingDirectory, log))
+	}
+	return p
+}
+
+func isAtOrBelow(name, top string) bool {
+	return len(name) >= len(top) && name[:len(top)] == top && (len(name) == len(top) || name[len(top)] == '/')
+}
+
+// IsEmpty reports whether no path is selected.
+func (p PublishedPaths) IsEmpty() bool { return !p.All && len(p.Trees)+len(p.Logs) == 0 }
+
+func (p PublishedPaths) contains(jobPath string) bool {
+	return p.All || slices.ContainsFunc(p.Trees, func(top string) bool { return isAtOrBelow(jobPath, top) || top == "." && !dirformat.IsOutside(jobPath) })
+}
+
+// closeState is jobfspb.CloseState.
+type closeState struct {
+	sequence, firstSequence, changeSequence, closedSize uint64
+	isOpen, isOverwritten                               bool
+}
+
+func (state closeState) encode() *jobfspb.CloseState {
+	if state == (closeState{}) {
+		return nil
+	}
+	return &jobfspb.CloseState{
+		Sequence: state.sequence, FirstSequence: state.firstSequence, ChangeSequence: state.changeSequence, ClosedSize: state.closedSize,
+		IsOpen: state.isOpen, IsOverwritten: state.isOverwritten,
+	}
+}
+
+func decodeCloseState(saved *jobfspb.CloseState) closeState {
+	return closeState{saved.GetSequence(), saved.GetFirstSequence(), saved.GetChangeSequence(), saved.GetClosedSize(), saved.GetIsOpen(), saved.GetIsOverwritten()}
+}
+
+// publicationState is what a server knows of the progress of publication. Its numbers are sequences.
+type publicationState struct {
+	isTracking bool
+	// lastClose is the newest event that a message must not precede, and lastChange the newest that calls for a cut.
+	lastClose, lastChange uint64
+	// saved is that of the newest snapshot that was not discarded, and previousSaved that of the one before.
+	saved, previousSaved uint64
+	published            uint64
+	// awaited is the highest that a caller of WaitForPublication has needed.
+	awaited uint64
+	// advanced is closed and replaced when published rises.
+	advanced chan struct{}
+}
+
+// startPublication follows the loading of the tree. A job that has once tracked its closes always does, so that no sequence is outdated.
+func (s *Server) startPublication() {
+	s.publication = publicationState{
+		isTracking: s.config.TracksCloses || !s.config.PublishedPaths.IsEmpty() || s.tree.lastSequence > 0,
+		lastClose:  s.tree.lastSequence, advanced: make(chan struct{}),
+	}
+}
+
+func (t *tree) takeSequence() uint64 {
+	t.lastSequence++
+	return t.lastSequence
+}
+
+func (l *link) getJobPath() string {
+	if l.parent.number == rootInode || len(l.parent.links) == 0 {
+		return l.name
+	}
+	return l.parent.links[0].getJobPath() + "/" + l.name
+}
+
+func (s *Server) publishesAllPaths() bool {
+	return s.config.PublishedPaths.All || s.tree.allPathsSequence > 0
+}
+
+// isPublished also holds for a directory above a published path, because its renaming changes that path.
+func (s *Server) isPublished(entry *link) bool {
+	if s.publishesAllPaths() {
+		return true
+	}
+	jobPath, paths := entry.getJobPath(), s.config.PublishedPaths
+	return paths.contains(jobPath) || slices.ContainsFunc(paths.Trees, func(top string) bool { return isAtOrBelow(top, jobPath) })
+}
+
+// recordEvent notes that a publication would now have something new at one of entries.
+func (s *Server) recordEvent(entries ...*link) {
+	if s.publication.lastClose = s.tree.takeSequence(); s.publication.lastChange <= s.publication.saved && slices.ContainsFunc(entries, s.isPublished) {
+		s.publication.lastChange = s.tree.lastSequence
+	}
+}
+
+// recordNewName follows the creation of an entry, or the renaming of something onto it.
+func (s *Server) recordNewName(directory *inode, name []byte) {
+	if entry := directory.children.byName[string(name)]; s.publication.isTracking {
+		if entry.child.closeState.isOpen && entry.child.closeState.sequence == 0 {
+			s.tree.takeSequence() // The file is not complete yet.
+		} else {
+			s.recordEvent(entry)
+		}
+		entry.sequence, entry.child.record = s.tree.lastSequence, nil
+	}
+}
+
+// recordRemoval precedes the removal of entry, or its renaming.
+func (s *Server) recordRemoval(entry *link) {
+	// A file that no snapshot has had cannot have been published.
+	if s.publication.isTracking && (s.publication.saved == 0 || entry.sequence <= s.publication.saved) {
+		s.recordEvent(entry)
+	}
+}
+
+// recordCompletion makes the current state of node a version to publish, at the position of sequence.
+func (s *Server) recordCompletion(node *inode, sequence uint64) {
+	s.recordEvent(node.links...)
+	if sequence == 0 {
+		sequence = s.tree.lastSequence
+	}
+	state := &node.closeState
+	// An empty file that is opened again was only created.
+	if state.sequence <= s.publication.published || state.closedSize == 0 {
+		state.firstSequence = sequence
+	}
+	state.sequence, state.closedSize, state.isOpen, state.isOverwritten, node.record = sequence, node.size, false, false, nil
+}
+
+// recordContentChange follows a change of node from the offset start on.
+func (s *Server) recordContentChange(c *call, node *inode, start uint64) {
+	if !s.publication.isTracking {
+		return
+	}
+	state := &node.closeState
+	state.changeSequence = s.tree.takeSequence()
+	// A creation or truncation precedes the open that it is part of.
+	if state.isOpen = state.isOpen || c.request.GetOpen() != nil || c.request.GetCreate().GetOpen() != nil; !state.isOpen {
+		s.recordCompletion(node, 0)
+		return
+	}
+	state.isOverwritten = state.isOverwritten || start < state.closedSize
+	if logs := s.config.PublishedPaths.Logs; len(logs) > 0 && node.size > 0 && s.publication.lastChange <= s.publication.saved &&
+		slices.ContainsFunc(node.links, func(entry *link) bool { return isLogEntry(entry, logs) }) {
+		s.publication.lastChange = state.changeSequence
+	}
+}
+
+func isLogEntry(entry *link, logs []string) bool {
+	return slices.ContainsFunc(logs, func(log string) bool { return path.Base(log) == entry.name && log == entry.getJobPath() })
+}
+
+// recordAttributeChange follows a change of the mode, group or times of node.
+func (s *Server) recordAttributeChange(node *inode) {
+	switch {
+	case !s.publication.isTracking:
+	case node.children != nil:
+		// Its sequence would make all its contents new.
+		s.recordEvent(node.links...)
+		node.closeState.changeSequence = s.tree.lastSequence
+	case node.closeState.isOpen:
+		node.closeState.changeSequence = s.tree.takeSequence()
+	default:
+		s.recordCompletion(node, 0)
+	}
+}
+
+// recordWritableOpen follows the opening of a handle. A restoring mount only takes over one of its rank's.
+func (s *Server) recordWritableOpen(mount *attachment, node *inode) {
+	if node.sharing.opens[mount].writerCount++; s.publication.isTracking && !mount.isRestoring {
+		node.closeState.isOpen, node.record = true, nil
+	}
+}
+
+// recordDescriptorClose orders a close(2), which the guest waits for. The release of its handle may arrive later, and after other ranks' closes.
+func (s *Server) recordDescriptorClose(node *inode) {
+	if node.closeState.isOpen && node.closeState.changeSequence > node.closeState.sequence && !slices.ContainsFunc(node.links, func(entry *link) bool { return isLogEntry(entry, s.config.PublishedPaths.Logs) }) {
+		s.publication.lastClose = s.tree.takeSequence()
+		node.getSharing().closeSequence = s.tree.lastSequence
+	}
+}
+
+// releaseWriter precedes the release of a handle that was open for writing.
+func (s *Server) releaseWriter(mount *attachment, node *inode) {
+	if node.sharing.opens[mount].writerCount--; !node.closeState.isOpen || mount.isRestoring || s.hasWriter(node) {
+		return
+	}
+	state, sequence := &node.closeState, node.sharing.closeSequence
+	// An empty file was left out of the publications meanwhile.
+	if state.changeSequence <= state.sequence && (state.sequence == 0 || state.closedSize > 0) {
+		state.isOpen, node.record = false, nil
+		return
+	}
+	// The file may have been open in a snapshot since, or have changed through a mapping.
+	if sequence <= max(s.publication.saved, state.changeSequence) {
+		sequence = 0
+	}
+	s.recordCompletion(node, sequence)
+}
+
+// hasWriter ignores the destination of a migration while the source runs, because its handles may be outdated.
+func (s *Server) hasWriter(node *inode) bool {
+	for mount, open := range node.sharing.opens {
+		if open.writerCount > 0 && (!mount.isRestoring || !s.hasActiveMount(mount.rank)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Server) hasActiveMount(rank uint32) bool {
+	for session := range s.sessions {
+		for _, mount := range session.mounts {
+			if mount.rank == rank && !mount.isRestoring {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// PublicationDemand is whether a cut would let more be published.
+type PublicationDemand int
+
+// The values of PublicationDemand.
+const (
+	DemandNone PublicationDemand = iota
+	// DemandChanged means that a published path has changed since the last snapshot.
+	DemandChanged
+	// DemandAwaited means that WaitForPublication needs a further snapshot.
+	DemandAwaited
+)
+
+// GetPublicationDemand returns the demand as of now.
+func (s *Server) GetPublicationDemand() PublicationDemand {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch p := s.publication; {
+	case p.awaited > max(p.saved, p.published):
+		return DemandAwaited
+	case p.lastChange > p.saved:
+		return DemandChanged
+	}
+	return DemandNone
+}
+
+// RecordPublication takes the Sequence of the job's newest PublicationResult.
+func (s *Server) RecordPublication(sequence uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p := &s.publication; sequence > p.published {
+		close(p.advanced)
+		p.published, p.advanced = sequence, make(chan struct{})
+	}
+}
+
+// WaitForPublication returns once every file that was closed before the call is published. From its first call on, all paths are.
+// It calls onDemand if that needs a cut.
+func (s *Server) WaitForPublication(ctx context.Context, onDemand func()) error {
+	s.mu.Lock()
+	p := &s.publication
+	if p.isTracking && s.tree.allPathsSequence == 0 {
+		if s.tree.allPathsSequence = s.tree.takeSequence(); p.lastClose > 0 && !s.config.PublishedPaths.All {
+			p.lastClose = s.tree.allPathsSequence
+		}
+	}
+	awaited := p.lastClose
+	p.awaited = awaited
+	for p.published < awaited {
+		advanced := p.advanced
+		s.mu.Unlock()
+		onDemand()
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.ctx.Done():
+			return ErrClosed
+		}
+		s.mu.Lock()
+	}
+	s.mu.Unlock()
+	return nil
+}

@@ -1,0 +1,22 @@
+# Slurm's commands
+
+## Problem
+
+Workflow tools call `sbatch`, `squeue` and `sacct`, and parse their text. submitit rejected the ID `j1dd941d5c5`, and dask-jobqueue read it as `1`.
+Options, formats and defaults were checked against the manual pages and the client sources of Slurm.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Decimal IDs | Replace the random IDs; derive a number from them; count | A counter beside the ID. Stores are keyed by the ID, which must not repeat after a restore. A derived number would not rise. The counter has its own key, because the highest job may be removed, and a restore skips a million |
+| A name that is a number | Either wins | The caller's own name, because released scripts may use such names. Slurm's commands resolve numbers themselves |
+| Where the script is | Its path; an argument; the uploaded standard input | Standard input. Tools delete the file at once, every user can list arguments, and an argument is limited to 128 KiB |
+| What starts it | `sh`, `bash -p` | `bash -p`. dash drops exported functions, and with them `module` |
+| `afterok` | `--after`; order only | Order only, and only once the files are written. An overlay would copy what the successor reads from the shared file system anyway |
+| Arrays | One record; one job for each task | One job for each task, so that no scheduling or recovery code changes. The limit is 1,000, that of a job's dependencies |
+| Listing | `ListJobs`; a summary | A flat summary, filtered by number at the leader. `ListJobs` copies every spec by reflection |
+| `scontrol requeue` | Restart from the checkpoint; refuse | Refuse. Its callers expect the script to start over, and a job keeps no input after its first commit |
+
+Slurm rounds a time limit up to a minute, and so does `sbatch`. submitit's smallest job has a limit of 60 s and a signal 90 s before it, which the leader refuses. Slurm would send it at its
+next check, within 30 s, so `sbatch` asks for that.
