@@ -51,6 +51,9 @@ func (g *gangNode) getClientConfigPath() string {
 }
 
 func (g *gangNode) startManager(ctx context.Context) (shared credentials, err error) {
+	if err := os.MkdirAll(g.directory, 0o700); err != nil {
+		return shared, err
+	}
 	command := newChildCommand(context.Background(), g.run.binary, "manager", "--name", "manager", "--data-dir", g.client.Directory,
 		"--listen", joinAddress(g.addresses[0], managerPort), "--peer-listen", joinAddress(g.addresses[0], peerPort))
 	if g.daemon, err = startDaemon(command, g.getResultPath(g.run, "manager.log")); err != nil {
@@ -93,5 +96,5 @@ func (g *gangNode) checkHostsReady(ctx context.Context) error {
 
 func (g *gangNode) stop() error {
 	g.daemon.stop(syscall.SIGTERM)
-	return os.RemoveAll(g.directory)
+	return errors.Join(os.RemoveAll(g.client.Directory), os.RemoveAll(g.directory))
 }

@@ -22,6 +22,12 @@ func (n *node) runUnderGang(ctx context.Context, run runSpec) (result runResult,
 	g := &gangNode{node: n, run: run, directory: filepath.Join(n.dataDirectory, run.name)}
 	g.client = harness.Cluster{Binary: run.binary, Directory: filepath.Join(g.directory, "manager")}
 	defer func() { err = errors.Join(err, g.stop()) }()
+	if n.isControl() && os.Getenv(localNetworkVariable) != "" {
+		// The manager's node would have a disk of its own. Beside the saves of all hosts, its syncs take seconds.
+		if g.client.Directory, err = os.MkdirTemp("/dev/shm", "night-manager-"); err != nil {
+			return result, err
+		}
+	}
 	if err := g.startCluster(ctx); err != nil {
 		return result, err
 	}

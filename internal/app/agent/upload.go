@@ -17,6 +17,7 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/delivery"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
@@ -104,6 +105,11 @@ func (s *jobDataService) PutFile(stream grpc.ClientStreamingServer[gangpb.PutFil
 }
 
 func (s *jobDataService) commitInput(ctx context.Context, job *gangpb.Job, image *store.Image, storedBytes uint64) error {
+	// Behind the paced saves of other jobs, the copy of a small input would get one batch a second.
+	const maxUrgentInputBytes = 32 << 20
+	if storedBytes <= maxUrgentInputBytes {
+		ctx = pacing.WithClass(ctx, pacing.Urgent)
+	}
 	request := &gangpb.PlanCheckpointRequest{Job: getIncarnation(job)}
 	var refusal error
 	for {

@@ -185,6 +185,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			AverageNoise:      h.load.GetAverageNoise(),
 			EpisodeCount:      h.stragglers.CountEpisodes(c.now),
 			SinceStraggler:    h.stragglers.GetTimeSinceStraggler(c.now),
+			HiddenLoss:        h.stragglers.GetHiddenLoss(),
 			NeighborCPUs:      h.load.GetNeighborCpus(),
 			DiskQueueLength:   h.load.GetDiskQueueLength(),
 			Speed:             scheduler.Speed{Compute: h.load.GetComputeSpeed(), MemoryBytesPerSecond: h.load.GetMemoryBytesPerSecond()},

@@ -72,3 +72,19 @@ func TestMovesThatKeepPayingAreRarelyDelayed(t *testing.T) {
 		t.Errorf("%d of %d moves were delayed, expected at most 3 of %d", delayedCount, len(s.actions), episodeCount)
 	}
 }
+
+func TestNoiseOnMostRanksOfAHostMovesAllOfThem(t *testing.T) {
+	for noisyCount, expectedCount := range map[int]int{2: 2, 5: 6} {
+		s := newSimulation(1, 4, 6, true)
+		s.harmlessCPUs = 0.05
+		s.getDisturbance = func(now time.Duration, rank int, host string) (d disturbance) {
+			if now >= onset && host == "host-0" && rank < noisyCount {
+				d.cpu = 3
+			}
+			return d
+		}
+		if s.run(2 * onset); len(s.actions) != 1 || s.actions[0].Kind != Migrate || len(s.actions[0].Ranks) != expectedCount {
+			t.Errorf("%d noisy ranks: actions are %v, expected only a move of %d ranks", noisyCount, s.actions, expectedCount)
+		}
+	}
+}

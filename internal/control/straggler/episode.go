@@ -179,6 +179,16 @@ func (m *Mitigator) listAffectedRanks(e *episode) []int {
 	return slices.DeleteFunc(ranks, func(rank int) bool { return m.placement[rank] != e.worst.Host })
 }
 
+// listLeavingRanks returns the ranks that a move takes. Noise that disturbs most ranks of a host will
+// reach the others, and a second move would stop the job again.
+func (m *Mitigator) listLeavingRanks(e *episode) []int {
+	affected, all := m.listAffectedRanks(e), m.detector.ListRanks(e.worst.Host)
+	if 3*len(affected) > 2*len(all) {
+		return slices.Clone(all)
+	}
+	return affected
+}
+
 func (m *Mitigator) countNoisyHosts() (count int) {
 	for _, host := range m.hosts {
 		if host.episode != nil {

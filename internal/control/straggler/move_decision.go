@@ -142,7 +142,7 @@ func (m *Mitigator) considerMove(now time.Time, host *hostState, workAtRisk time
 // planMove returns the better of a migration and a restart, whether or not it pays.
 func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit, workAtRisk time.Duration) Action {
 	e := benefit.episode
-	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listVMRanks(m.listAffectedRanks(e)), AvoidHosts: m.listAvoidedHosts(now)}
+	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listVMRanks(m.listLeavingRanks(e)), AvoidHosts: m.listAvoidedHosts(now)}
 	vmCount := m.countVMs(action.Ranks)
 	action.PredictedCost = m.costs.predictMigration(vmCount)
 	// During a pre-copy the noise goes on, so under strong noise it costs more than it takes off the blackout.

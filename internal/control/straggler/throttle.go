@@ -15,6 +15,8 @@ const (
 	// a disk rate to that unit.
 	minNeighborLoad = 0.01
 	diskBytesPerCPU = 100e6
+	// A neighbor is a suspect for CPU noise only if it uses minTakenCPUShare of the CPU time that the ranks lose.
+	minTakenCPUShare = 0.25
 	// minShare is the share of its unthrottled usage that a neighbor always keeps.
 	minShare = 0.05
 	// toleratedLoss is the share of its time that the job gives up to a throttled neighbor.
@@ -62,9 +64,15 @@ func (m *Mitigator) selectNeighbor(now time.Time, host *hostState) (neighbor det
 	}
 	// A weak loss that was found before a neighbor started is not that neighbor's.
 	mayBeLate := cause == detection.CauseCommodity || host.episode.worst.StallShare >= strongStallShare
+	var minCPUs float64
+	if cause == detection.CauseCPU {
+		for _, f := range host.episode.findings {
+			minCPUs += minTakenCPUShare * f.LostShare
+		}
+	}
 	candidates := slices.DeleteFunc(slices.Clone(m.detector.ListNeighbors(host.name)), func(n detection.Neighbor) bool {
 		isLate := !mayBeLate && n.AgeSeconds < now.Sub(host.episode.start).Seconds()
-		return isLate || computeLoad(n) < minNeighborLoad || host.findThrottle(n.Name) != nil || host.throttleBackoffs[n.Name].isActive(now)
+		return isLate || n.CPUs < minCPUs || computeLoad(n) < minNeighborLoad || host.findThrottle(n.Name) != nil || host.throttleBackoffs[n.Name].isActive(now)
 	})
 	if len(candidates) == 0 {
 		return neighbor, false

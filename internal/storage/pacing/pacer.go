@@ -187,8 +187,15 @@ func (p *Pacer) selectRateLocked(now time.Time) float64 {
 // selectFrameLocked returns the first of the most important frames that may be sent, or nil.
 func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame) {
 	busyBytes := map[*path]int{}
+	precedes := func(a, b *Frame) bool {
+		// An overdue frame that must wait for the rate would leave the link idle.
+		if isUrgent := a.transfer.GetClass() == Urgent; now.Before(p.sendTime) && isUrgent != (b.transfer.GetClass() == Urgent) {
+			return isUrgent
+		}
+		return compareFrames(now, a, b) < 0
+	}
 	for _, f := range p.waiting {
-		if p.mustYieldLocked(now, f) || selected != nil && compareFrames(now, f, selected) >= 0 {
+		if p.mustYieldLocked(now, f) || selected != nil && !precedes(f, selected) {
 			continue
 		}
 		if _, isKnown := busyBytes[f.path]; !isKnown {

@@ -255,3 +255,16 @@ func (c *scriptedConn) Read(data []byte) (int, error) { return c.replies.Read(da
 func (*scriptedConn) Write(data []byte) (int, error)  { return len(data), nil }
 func (*scriptedConn) SetDeadline(time.Time) error     { return nil }
 func (*scriptedConn) Close() error                    { return nil }
+
+// At the lowest rate, one of many admitted frames is always overdue.
+func TestOverdueFrameThatWaitsForTheRateDoesNotBlockAnUrgentOne(t *testing.T) {
+	now := time.Now()
+	overdue := &Frame{transfer: NewTransfer(Demand{Class: Save}), path: &path{}, isAdmitted: true, grantTime: now.Add(-maxChunkInterval)}
+	urgent := &Frame{transfer: NewTransfer(Demand{Class: Urgent}), path: &path{}}
+	pacer := &Pacer{controller: controller{rate: minRate, maxRate: maxFloorRate}, waiting: []*Frame{overdue, urgent}}
+	for delay, expected := range map[time.Duration]*Frame{0: overdue, time.Millisecond: urgent} {
+		if pacer.sendTime = now.Add(delay); pacer.selectFrameLocked(now, minRate) != expected {
+			t.Errorf("the rate allows a chunk in %v, and the other frame is selected, expected that of class %d", delay, expected.transfer.GetClass())
+		}
+	}
+}
