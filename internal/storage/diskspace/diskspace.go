@@ -17,6 +17,8 @@ const (
 	maxReserveBytes = 4 << 30
 	// A writer may use the reserve until it has written one part in allowanceDivisor of it.
 	allowanceDivisor = 8
+	// The store leaves one such allowance, and at most maxHeadroomBytes.
+	maxHeadroomBytes = 256 << 20
 )
 
 // ErrReserved is the ENOSPC of a guard, as opposed to that of a full disk.
@@ -90,4 +92,14 @@ func CheckInput(directory string, byteCount uint64) error {
 	}
 	freeBytes := status.Bavail * uint64(status.Bsize)
 	return Input.checkUsage(status.Blocks*uint64(status.Bsize), freeBytes-min(freeBytes, byteCount), byteCount, 0)
+}
+
+// GetHeadroom returns the space that the store leaves on the disk of directory, or 0 if that is unknown. A save that finds
+// no space is only repeated, whereas a job restarts if its files or its log find none.
+func GetHeadroom(directory string) uint64 {
+	var status unix.Statfs_t
+	if unix.Statfs(directory, &status) != nil {
+		return 0
+	}
+	return min(computeReserve(status.Blocks*uint64(status.Bsize))/allowanceDivisor, maxHeadroomBytes)
 }

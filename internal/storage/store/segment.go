@@ -112,7 +112,11 @@ func (l *lineage) writeSegments(runs []pageRun, data []byte, policy cachePolicy)
 
 // writeToCache is writeSegments that leaves the writeback to the kernel or to the next sync.
 func (l *lineage) writeToCache(runs []pageRun, data []byte) error {
-	err := classifyWriteError(l.writeRuns(runs, data))
+	defer l.store.pendingBytes.Add(-int64(len(data)))
+	err := l.store.checkSpace(uint64(l.store.pendingBytes.Add(int64(len(data)))))
+	if err == nil {
+		err = classifyWriteError(l.writeRuns(runs, data))
+	}
 	if errors.Is(err, ErrDiskFull) {
 		l.store.recordDiskFull()
 	}

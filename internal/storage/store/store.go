@@ -14,8 +14,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/store/vfs"
 )
@@ -46,6 +48,10 @@ type Store struct {
 	config Config
 	fs     vfs.FS
 	logger *slog.Logger
+	// headroomBytes of the disk are left to other writers.
+	headroomBytes uint64
+	// pendingBytes are being written, so the free space may not reflect them.
+	pendingBytes atomic.Int64
 
 	ctx        context.Context // Ends at Close.
 	cancel     context.CancelFunc
@@ -98,6 +104,7 @@ func Open(config Config) (*Store, error) {
 	if err := s.loadLocked(); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
 	}
+	s.headroomBytes = diskspace.GetHeadroom(config.Directory)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.goroutines.Go(s.runCollector)
 	return s, nil
@@ -121,7 +128,7 @@ func (s *Store) GetID() string {
 	return id
 }
 
-// GetUsage returns the bytes that blocks occupy, and the free bytes of the file system.
+// GetUsage returns the bytes that blocks occupy, and the bytes that further ones may.
 func (s *Store) GetUsage() (usedBytes, freeBytes uint64) {
 	for _, l := range s.listLineages() {
 		usedBytes += l.measureDiskUse()
@@ -130,7 +137,19 @@ func (s *Store) GetUsage() (usedBytes, freeBytes uint64) {
 	if err != nil {
 		s.logger.Warn("cannot determine the store's free space", "error", err)
 	}
-	return usedBytes, freeBytes
+	return usedBytes, freeBytes - min(freeBytes, s.headroomBytes)
+}
+
+// checkSpace returns ErrDiskFull if byteCount more bytes of blocks would take the headroom.
+func (s *Store) checkSpace(byteCount uint64) error {
+	if s.headroomBytes == 0 {
+		return nil
+	}
+	// If the free space is unknown, the write reports its own error.
+	if freeBytes, err := s.fs.GetFreeBytes(s.config.Directory); err == nil && freeBytes < s.headroomBytes+byteCount {
+		return fmt.Errorf("%w: %w, but for the %d bytes that running jobs may need", ErrDiskFull, syscall.ENOSPC, s.headroomBytes)
+	}
+	return nil
 }
 
 // ListJobs returns the sorted IDs of the jobs that have state in the store.
