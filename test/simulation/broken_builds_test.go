@@ -90,51 +90,56 @@ var brokenBuilds = []brokenBuild{
 	}},
 }
 
-// brokenWaits are caught by the tests of outages.
-var brokenWaits = []brokenBuild{
-	{"evict at the failure timeout", "needless rollback", []mutation.Substitution{
+// brokenWaits are each caught by the scenarios that testPattern selects.
+var brokenWaits = []struct {
+	testPattern string
+	build       brokenBuild
+}{
+	{"OutageCostsOnly", brokenBuild{"evict at the failure timeout", "needless rollback", []mutation.Substitution{
 		{File: leaderDirectory + "eviction.go", Old: "deadline := stoppedAt + wait", New: "deadline := stoppedAt + min(wait, limits.Min)"},
-	}},
-	{"never evict", ".* passed without a recovery", []mutation.Substitution{
+	}}},
+	{"WaitEquals", brokenBuild{"never evict", ".* passed without a recovery", []mutation.Substitution{
 		{File: leaderDirectory + "core.go", Old: "c.evictSilentHosts()", New: ""},
-	}},
-	{"evict although the restart cannot be placed", "needless rollback", []mutation.Substitution{
+	}}},
+	{"WithoutSpareSlots", brokenBuild{"evict although the restart cannot be placed", "needless rollback", []mutation.Substitution{
 		{File: leaderDirectory + "eviction.go", Old: "err := j.wait.standby.err; err != nil {", New: "err := j.wait.standby.err; err != nil && false {"},
-	}},
-	{"evict a host that its coordinator hears", "needless rollback|.* passed without a step", []mutation.Substitution{
+	}}},
+	{"NoFaultOfTheManagers/managers_from_a_peer", brokenBuild{"evict a host that its coordinator hears", "needless rollback|.* passed without a step", []mutation.Substitution{
 		{File: leaderDirectory + "eviction.go", Old: "case hasProgress && coordinator.isLive():", New: "case false:"},
 		{File: leaderDirectory + "eviction.go", Old: "if hasProgress {", New: "if hasProgress && false {"},
 		{File: leaderDirectory + "indirect_probe.go", Old: "h.liveness.probedAt = c.uptime", New: ""},
-	}},
-	{"evict a coordinator that its job reaches", "needless rollback|.* passed without a step", []mutation.Substitution{
+	}}},
+	{"NoFaultOfTheManagers", brokenBuild{"evict a coordinator that its job reaches", "needless rollback|.* passed without a step", []mutation.Substitution{
 		{File: leaderDirectory + "indirect_probe.go", Old: "h.liveness.probedAt = c.uptime", New: ""},
-	}},
-	{"let the survivors run", "wait: a rank runs", []mutation.Substitution{
+	}}},
+	{"CoordinatorPauses", brokenBuild{"let the survivors run", "wait: a rank runs", []mutation.Substitution{
 		{File: coordinatorDirectory + "outage.go", Old: "isPaused := c.isInOutage()", New: "isPaused := false"},
-	}},
-	{"let the ranks of a silent host run", "wait: a rank runs", []mutation.Substitution{
+	}}},
+	{"RanksPause", brokenBuild{"let the ranks of a silent host run", "wait: a rank runs", []mutation.Substitution{
 		{File: sequencerDirectory + "hold.go", Old: "= lacksPeer, lacksPeer", New: "= lacksPeer, false"},
-	}},
-	{"never resume the survivors", ".* passed without a step", []mutation.Substitution{
+	}}},
+	{"OutageCostsOnly", brokenBuild{"never resume the survivors", ".* passed without a step", []mutation.Substitution{
 		{File: coordinatorDirectory + "outage.go", Old: "sent.isPaused != isPaused ||", New: "isPaused && !sent.isPaused ||"},
-	}},
-	{"admit onto spare slots", "standby: a new job|P4:", []mutation.Substitution{
+	}}},
+	{"SpareSlotIsReserved", brokenBuild{"admit onto spare slots", "standby: a new job|P4:", []mutation.Substitution{
 		{File: leaderDirectory + "host.go", Old: "h.used.Add(h.spare, 1)", New: "h.used"},
-	}},
-	{"keep spare slots that a restart has taken", "P4:", []mutation.Substitution{
+	}}},
+	{"MustRestartTakes", brokenBuild{"keep spare slots that a restart has taken", "P4:", []mutation.Substitution{
 		{File: leaderDirectory + "standby.go", Old: "if hasFreeSlots(cluster,", New: "if len(waiting) > 0 || hasFreeSlots(cluster,"},
-	}},
-	{"fetch nothing during the wait", "standby: .* has not fetched", []mutation.Substitution{
+	}}},
+	{"FindsItsImages", brokenBuild{"fetch nothing during the wait", "standby: .* has not fetched", []mutation.Substitution{
 		{File: leaderDirectory + "standby.go", Old: "if planned == nil ||", New: "if planned == nil || len(planned) > 0 ||"},
-	}},
-	{"repair only after the eviction", ".* passed without two copies", []mutation.Substitution{
+	}}},
+	{"RepairDoesNotWait", brokenBuild{"repair only after the eviction", ".* passed without two copies", []mutation.Substitution{
 		{File: leaderDirectory + "repair.go", Old: "(!h.isAbsent() || r.core", New: "(!h.isDown() || r.core"},
-	}},
+	}}},
 }
 
 func TestBrokenBuildsAreCaught(t *testing.T) {
 	checkBrokenBuilds(t, brokenBuilds, "-run", "TestSchedules$", "-schedules", "20000")
-	checkBrokenBuilds(t, brokenWaits, "-skip", "TestSchedules|Broken|TestSeed")
+	for _, wait := range brokenWaits {
+		checkBrokenBuilds(t, []brokenBuild{wait.build}, "-run", wait.testPattern)
+	}
 }
 
 // checkBrokenBuilds runs the tests that testArguments select.

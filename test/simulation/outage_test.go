@@ -313,6 +313,17 @@ func TestFailoverDoesNotProlongTheWait(t *testing.T) {
 	})
 }
 
+func TestResignationDoesNotProlongTheWait(t *testing.T) {
+	runOutageScenario(t, 3, maxWait, 1, func(s *scenario) {
+		s.crashHost(s.getPeer(), true, 2*maxWait)
+		s.runFor(maxWait / 4)
+		s.isolateLeader(s.hosts, maxWait)
+		s.runWithoutRestart(maxWait*3/4 - time.Second)
+		s.expectCount(gangpb.EventLeaderResigned, 1)
+		s.runUntilRecovered(time.Second + maxRestartDelay)
+	})
+}
+
 func TestNewLeaderEstimatesTheWaitForALostCoordinator(t *testing.T) {
 	runOutageScenario(t, 3, 30*time.Second, 1, func(s *scenario) {
 		s.crashHost(s.getCoordinator(), true, 2*maxWait)

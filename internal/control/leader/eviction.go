@@ -143,7 +143,7 @@ func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence
 	}
 	deadline := c.computeDeadline(j, evidence)
 	// The other jobs have nothing to lose, or do not restart.
-	if j.GetState() == stateRunning && !j.isBatch() && j.GetStopRequest() == nil {
+	if j.GetState() == stateRunning && !j.isBatch() && !j.isLeavingSince(evidence.startAt) {
 		if c.uptime >= j.wait.planAt || j.wait.standby.err == nil && c.uptime >= max(deadline, j.wait.graceUntil) {
 			c.updateStandby(cluster, j, evidence.links)
 		}
@@ -158,6 +158,11 @@ func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence
 		return
 	}
 	c.setOutageReason(j, evidence, fmt.Sprintf("the job waits for up to %v", (min(deadline, finalAt)-evidence.startAt).Round(time.Second)))
+}
+
+// isLeavingSince reports whether the job is to end or be suspended. A preemption counts if it has failed after startAt.
+func (j *job) isLeavingSince(startAt time.Duration) bool {
+	return j.GetStopRequest() != nil || j.isSuspendRequested || j.suspendCall != 0 || j.suspendAt > max(startAt, 0)+preemptionRetryDelay
 }
 
 // computeDeadline returns the uptime at which the job has stood still for as long as its rollback costs.
