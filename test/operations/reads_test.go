@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pki/pkitest"
 	"github.com/gang-cluster/gang/internal/control/backup"
+	"github.com/gang-cluster/gang/internal/control/leader"
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
 	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
@@ -58,8 +61,30 @@ func buildHistory() *statepb.Snapshot {
 
 // BenchmarkReadCommands times whole commands against a manager that restored a full history.
 func BenchmarkReadCommands(b *testing.B) {
+	timeCommands(b, buildHistory(),
+		"hosts", "hosts --json", "jobs", "jobs --json", "top", "status ocean-7", "doctor",
+		"events --job ocean-7", "events --since 1h", "events", "events --json")
+}
+
+// BenchmarkSlurmCommands times whole commands against a manager with the most jobs that can wait. Each has 4 KiB of variables.
+func BenchmarkSlurmCommands(b *testing.B) {
+	records := buildHistory()
+	template := records.Jobs[0]
+	template.Job.State, template.Job.StartTime, template.Job.EndTime = gangpb.JobState_JOB_STATE_SUSPENDED, nil, nil
+	template.Job.Spec.Slurm, template.Job.Spec.Environment = &gangpb.SlurmJob{Command: "/home/ada/ocean/forecast.sh"}, slices.Repeat([]string{"NAME=" + strings.Repeat("x", 59)}, 64)
+	records.Jobs, records.Events = nil, nil
+	for index := range uint64(leader.MaxActiveJobs) {
+		record := proto.CloneOf(template)
+		record.Sequence, record.Job.Number, record.Job.Id = index+1, index+1, fmt.Sprintf("j%010x", index)
+		records.Jobs = append(records.Jobs, record)
+	}
+	timeCommands(b, records, "squeue", "squeue -j 7", "sacct -a", "jobs")
+}
+
+// timeCommands runs one benchmark for each command line, against a manager that restored records.
+func timeCommands(b *testing.B, records *statepb.Snapshot, lines ...string) {
 	directory, path := b.TempDir(), filepath.Join(b.TempDir(), "history.backup")
-	contents := &statepb.Backup{FormatVersion: backup.FormatVersion, Time: timestamppb.Now(), Records: buildHistory()}
+	contents := &statepb.Backup{FormatVersion: backup.FormatVersion, Time: timestamppb.Now(), Records: records}
 	contents.AuthorityCertificate, contents.AuthorityKey = pkitest.NewAuthority(b).GetPEM()
 	testcluster.MustSucceed(b, backup.WriteFile(path, contents))
 	c := &testcluster.Cluster{Options: testcluster.Options{Binary: testcluster.GetTestBinary(b), Directory: directory}}
@@ -69,10 +94,7 @@ func BenchmarkReadCommands(b *testing.B) {
 		_, err := c.Run(b.Context(), "jobs")
 		return err == nil, nil
 	}))
-	for _, line := range []string{
-		"hosts", "hosts --json", "jobs", "jobs --json", "top", "status ocean-7", "doctor",
-		"events --job ocean-7", "events --since 1h", "events", "events --json",
-	} {
+	for _, line := range lines {
 		b.Run(line, func(b *testing.B) {
 			for b.Loop() {
 				command := c.NewCommand(b.Context(), strings.Fields(line)...)
