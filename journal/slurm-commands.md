@@ -20,3 +20,16 @@ Options, formats and defaults were checked against the manual pages and the clie
 
 Slurm rounds a time limit up to a minute, and so does `sbatch`. submitit's smallest job has a limit of 60 s and a signal 90 s before it, which the leader refuses. Slurm would send it at its
 next check, within 30 s, so `sbatch` asks for that.
+
+## `sbatch` inside a job
+
+A job that resubmits itself needs the managers, but it must not have its owner's credentials, and a replay must not submit twice.
+
+| Option | Why not |
+|---|---|
+| A short-lived certificate in the VM | It would be in every checkpoint, and would let the job's code ask for any mount, such as `~/.ssh` |
+| The agent runs `sbatch` as the owner | The same escalation through the spec, and `--export=NONE` would run a login shell of the job's choice outside the sandbox |
+| **The leader derives the new job from the parent** | Chosen. Roots, mounts and hidden paths are copied, so there is nothing to check but that the logs are writable. The input is the parent's list of live roots and the new script |
+
+A request ID from the script's arguments would merge two equal submissions that are both intended. So `sbatch` draws a random one, and waits for a commit that contains it before it sends anything.
+Every replay then continues the same process with the same ID. That costs one checkpoint for each call of `sbatch`, which the new job needs anyway to see the parent's files.

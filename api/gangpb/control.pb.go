@@ -1657,6 +1657,58 @@ func (x *RequestRestartRequest) GetCause() *Cause {
 	return nil
 }
 
+type CallForJobRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Call          *JobCall               `protobuf:"bytes,2,opt,name=call" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallForJobRequest) Reset() {
+	*x = CallForJobRequest{}
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallForJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallForJobRequest) ProtoMessage() {}
+
+func (x *CallForJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallForJobRequest.ProtoReflect.Descriptor instead.
+func (*CallForJobRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CallForJobRequest) GetJob() *JobIncarnation {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *CallForJobRequest) GetCall() *JobCall {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 type EndJobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
@@ -1667,7 +1719,7 @@ type EndJobRequest struct {
 
 func (x *EndJobRequest) Reset() {
 	*x = EndJobRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1731,7 @@ func (x *EndJobRequest) String() string {
 func (*EndJobRequest) ProtoMessage() {}
 
 func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1744,7 @@ func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndJobRequest.ProtoReflect.Descriptor instead.
 func (*EndJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EndJobRequest) GetJob() *JobIncarnation {
@@ -1722,7 +1774,7 @@ type ReportDamagedCopyRequest struct {
 
 func (x *ReportDamagedCopyRequest) Reset() {
 	*x = ReportDamagedCopyRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[21]
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1786,7 @@ func (x *ReportDamagedCopyRequest) String() string {
 func (*ReportDamagedCopyRequest) ProtoMessage() {}
 
 func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[21]
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1799,7 @@ func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamagedCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamagedCopyRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{21}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportDamagedCopyRequest) GetJobId() string {
@@ -1787,7 +1839,7 @@ type PingResponse struct {
 
 func (x *PingResponse) Reset() {
 	*x = PingResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1851,7 @@ func (x *PingResponse) String() string {
 func (*PingResponse) ProtoMessage() {}
 
 func (x *PingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1864,7 @@ func (x *PingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingResponse.ProtoReflect.Descriptor instead.
 func (*PingResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{22}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PingResponse) GetInstanceId() string {
@@ -1831,7 +1883,7 @@ type ProbeHostRequest struct {
 
 func (x *ProbeHostRequest) Reset() {
 	*x = ProbeHostRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1895,7 @@ func (x *ProbeHostRequest) String() string {
 func (*ProbeHostRequest) ProtoMessage() {}
 
 func (x *ProbeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1908,7 @@ func (x *ProbeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeHostRequest.ProtoReflect.Descriptor instead.
 func (*ProbeHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{23}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProbeHostRequest) GetAddress() *HostAddress {
@@ -1876,7 +1928,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	mi := &file_api_gangpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1940,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	mi := &file_api_gangpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1953,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{24}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckpointRequest) GetJob() *JobIncarnation {
@@ -1931,7 +1983,7 @@ type MigrateRequest struct {
 
 func (x *MigrateRequest) Reset() {
 	*x = MigrateRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[25]
+	mi := &file_api_gangpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +1995,7 @@ func (x *MigrateRequest) String() string {
 func (*MigrateRequest) ProtoMessage() {}
 
 func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[25]
+	mi := &file_api_gangpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2008,7 @@ func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateRequest.ProtoReflect.Descriptor instead.
 func (*MigrateRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{25}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MigrateRequest) GetJob() *JobIncarnation {
@@ -1997,7 +2049,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[26]
+	mi := &file_api_gangpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2061,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[26]
+	mi := &file_api_gangpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2074,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{26}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignalRequest) GetJob() *JobIncarnation {
@@ -2055,7 +2107,7 @@ type CopyImageRequest struct {
 
 func (x *CopyImageRequest) Reset() {
 	*x = CopyImageRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[27]
+	mi := &file_api_gangpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2119,7 @@ func (x *CopyImageRequest) String() string {
 func (*CopyImageRequest) ProtoMessage() {}
 
 func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[27]
+	mi := &file_api_gangpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2132,7 @@ func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyImageRequest.ProtoReflect.Descriptor instead.
 func (*CopyImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{27}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CopyImageRequest) GetJobId() string {
@@ -2139,7 +2191,7 @@ type OverlayInputRequest struct {
 
 func (x *OverlayInputRequest) Reset() {
 	*x = OverlayInputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[28]
+	mi := &file_api_gangpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2203,7 @@ func (x *OverlayInputRequest) String() string {
 func (*OverlayInputRequest) ProtoMessage() {}
 
 func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[28]
+	mi := &file_api_gangpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2216,7 @@ func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlayInputRequest.ProtoReflect.Descriptor instead.
 func (*OverlayInputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{28}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OverlayInputRequest) GetJob() *Job {
@@ -2208,7 +2260,7 @@ type DeliverOutputRequest struct {
 
 func (x *DeliverOutputRequest) Reset() {
 	*x = DeliverOutputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[29]
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2272,7 @@ func (x *DeliverOutputRequest) String() string {
 func (*DeliverOutputRequest) ProtoMessage() {}
 
 func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[29]
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2285,7 @@ func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputRequest.ProtoReflect.Descriptor instead.
 func (*DeliverOutputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{29}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeliverOutputRequest) GetJob() *Job {
@@ -2273,7 +2325,7 @@ type DeliverOutputResponse struct {
 
 func (x *DeliverOutputResponse) Reset() {
 	*x = DeliverOutputResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	mi := &file_api_gangpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2337,7 @@ func (x *DeliverOutputResponse) String() string {
 func (*DeliverOutputResponse) ProtoMessage() {}
 
 func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	mi := &file_api_gangpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2350,7 @@ func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputResponse.ProtoReflect.Descriptor instead.
 func (*DeliverOutputResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{30}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeliverOutputResponse) GetFileCount() uint64 {
@@ -2347,7 +2399,7 @@ var File_api_gangpb_control_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
+	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_call.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xa1\x05\n" +
@@ -2497,7 +2549,10 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
 	"\rsuspect_hosts\x18\x03 \x03(\tR\fsuspectHosts\x12\x1a\n" +
 	"\breporter\x18\x04 \x01(\tR\breporter\x12$\n" +
-	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"f\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"d\n" +
+	"\x11CallForJobRequest\x12)\n" +
+	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12$\n" +
+	"\x04call\x18\x02 \x01(\v2\x10.gang.v1.JobCallR\x04call\"f\n" +
 	"\rEndJobRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.gang.v1.JobResultR\x06result\"\x98\x01\n" +
@@ -2563,7 +2618,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x14CONTINUATION_SUSPEND\x10\x01\x12\x18\n" +
 	"\x14CONTINUATION_RESTART\x10\x02\x12\x14\n" +
 	"\x10CONTINUATION_END\x10\x03\x12\x15\n" +
-	"\x11CONTINUATION_STOP\x10\x042\xdd\x06\n" +
+	"\x11CONTINUATION_STOP\x10\x042\x9f\a\n" +
 	"\aControl\x12:\n" +
 	"\aConnect\x12\x13.gang.v1.HostReport\x1a\x16.gang.v1.HostDirective(\x010\x01\x12F\n" +
 	"\rReportStarted\x12\x1d.gang.v1.ReportStartedRequest\x1a\x16.google.protobuf.Empty\x12I\n" +
@@ -2575,7 +2630,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x06EndJob\x12\x16.gang.v1.EndJobRequest\x1a\x16.google.protobuf.Empty\x12N\n" +
 	"\x11ReportDamagedCopy\x12!.gang.v1.ReportDamagedCopyRequest\x1a\x16.google.protobuf.Empty\x129\n" +
 	"\rGetRecordCopy\x12\x13.gang.v1.JobRequest\x1a\x13.gang.v1.RecordCopy\x12C\n" +
-	"\x12ReportRecordCopies\x12\x15.gang.v1.RecordCopies\x1a\x16.google.protobuf.Empty\x12<\n" +
+	"\x12ReportRecordCopies\x12\x15.gang.v1.RecordCopies\x1a\x16.google.protobuf.Empty\x12@\n" +
+	"\n" +
+	"CallForJob\x12\x1a.gang.v1.CallForJobRequest\x1a\x16.gang.v1.JobCallResult\x12<\n" +
 	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\xc8\x04\n" +
 	"\x05Agent\x125\n" +
 	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12>\n" +
@@ -2602,7 +2659,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -2625,165 +2682,172 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*ReserveMigrationResponse)(nil), // 18: gang.v1.ReserveMigrationResponse
 	(*FinishMigrationRequest)(nil),   // 19: gang.v1.FinishMigrationRequest
 	(*RequestRestartRequest)(nil),    // 20: gang.v1.RequestRestartRequest
-	(*EndJobRequest)(nil),            // 21: gang.v1.EndJobRequest
-	(*ReportDamagedCopyRequest)(nil), // 22: gang.v1.ReportDamagedCopyRequest
-	(*PingResponse)(nil),             // 23: gang.v1.PingResponse
-	(*ProbeHostRequest)(nil),         // 24: gang.v1.ProbeHostRequest
-	(*CheckpointRequest)(nil),        // 25: gang.v1.CheckpointRequest
-	(*MigrateRequest)(nil),           // 26: gang.v1.MigrateRequest
-	(*SignalRequest)(nil),            // 27: gang.v1.SignalRequest
-	(*CopyImageRequest)(nil),         // 28: gang.v1.CopyImageRequest
-	(*OverlayInputRequest)(nil),      // 29: gang.v1.OverlayInputRequest
-	(*DeliverOutputRequest)(nil),     // 30: gang.v1.DeliverOutputRequest
-	(*DeliverOutputResponse)(nil),    // 31: gang.v1.DeliverOutputResponse
-	nil,                              // 32: gang.v1.HostReport.ProgressEntry
-	nil,                              // 33: gang.v1.HostReport.RecordVersionsEntry
-	nil,                              // 34: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 35: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 36: gang.v1.ReserveMigrationResponse.AddressesEntry
-	nil,                              // 37: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 38: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 39: gang.v1.HostLoad
-	(*HostHealth)(nil),               // 40: gang.v1.HostHealth
-	(*Job)(nil),                      // 41: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 42: google.protobuf.Duration
-	(*Revocation)(nil),               // 43: gang.v1.Revocation
-	(*HealthDirective)(nil),          // 44: gang.v1.HealthDirective
-	(*Generation)(nil),               // 45: gang.v1.Generation
-	(*Checkpoint)(nil),               // 46: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 47: gang.v1.JobResult
-	(*Migration)(nil),                // 48: gang.v1.Migration
-	(*Cause)(nil),                    // 49: gang.v1.Cause
-	(*HostAddress)(nil),              // 50: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 51: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 52: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 53: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 54: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 55: google.protobuf.Empty
-	(*MeasureLinkRequest)(nil),       // 56: gang.v1.MeasureLinkRequest
-	(*LinkMeasurement)(nil),          // 57: gang.v1.LinkMeasurement
-	(*Holder)(nil),                   // 58: gang.v1.Holder
+	(*CallForJobRequest)(nil),        // 21: gang.v1.CallForJobRequest
+	(*EndJobRequest)(nil),            // 22: gang.v1.EndJobRequest
+	(*ReportDamagedCopyRequest)(nil), // 23: gang.v1.ReportDamagedCopyRequest
+	(*PingResponse)(nil),             // 24: gang.v1.PingResponse
+	(*ProbeHostRequest)(nil),         // 25: gang.v1.ProbeHostRequest
+	(*CheckpointRequest)(nil),        // 26: gang.v1.CheckpointRequest
+	(*MigrateRequest)(nil),           // 27: gang.v1.MigrateRequest
+	(*SignalRequest)(nil),            // 28: gang.v1.SignalRequest
+	(*CopyImageRequest)(nil),         // 29: gang.v1.CopyImageRequest
+	(*OverlayInputRequest)(nil),      // 30: gang.v1.OverlayInputRequest
+	(*DeliverOutputRequest)(nil),     // 31: gang.v1.DeliverOutputRequest
+	(*DeliverOutputResponse)(nil),    // 32: gang.v1.DeliverOutputResponse
+	nil,                              // 33: gang.v1.HostReport.ProgressEntry
+	nil,                              // 34: gang.v1.HostReport.RecordVersionsEntry
+	nil,                              // 35: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 36: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 37: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 38: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 39: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 40: gang.v1.HostLoad
+	(*HostHealth)(nil),               // 41: gang.v1.HostHealth
+	(*Job)(nil),                      // 42: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 43: google.protobuf.Duration
+	(*Revocation)(nil),               // 44: gang.v1.Revocation
+	(*HealthDirective)(nil),          // 45: gang.v1.HealthDirective
+	(*Generation)(nil),               // 46: gang.v1.Generation
+	(*Checkpoint)(nil),               // 47: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 48: gang.v1.JobResult
+	(*Migration)(nil),                // 49: gang.v1.Migration
+	(*Cause)(nil),                    // 50: gang.v1.Cause
+	(*JobCall)(nil),                  // 51: gang.v1.JobCall
+	(*HostAddress)(nil),              // 52: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 53: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 54: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 55: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 56: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 57: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 58: gang.v1.MeasureLinkRequest
+	(*JobCallResult)(nil),            // 59: gang.v1.JobCallResult
+	(*LinkMeasurement)(nil),          // 60: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 61: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	38, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	39, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	39, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	40, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	6,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	32, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	33, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
-	33, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
-	40, // 6: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
-	34, // 7: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	41, // 8: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	34, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
+	41, // 6: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
+	35, // 7: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	42, // 8: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
 	4,  // 9: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
-	41, // 10: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	42, // 10: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
 	1,  // 11: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
 	8,  // 12: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,  // 13: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	42, // 14: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	43, // 14: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
 	1,  // 15: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	43, // 16: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	42, // 17: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	44, // 16: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	43, // 17: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
 	10, // 18: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	44, // 19: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
-	45, // 20: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	45, // 19: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
+	46, // 20: gang.v1.Retention.floor:type_name -> gang.v1.Generation
 	9,  // 21: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	45, // 22: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	45, // 23: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	45, // 24: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	46, // 22: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	46, // 23: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	46, // 24: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
 	1,  // 25: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
 	12, // 26: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	42, // 27: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	42, // 28: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	42, // 29: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	43, // 27: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	43, // 28: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	43, // 29: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
 	13, // 30: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	42, // 31: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	42, // 32: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	42, // 33: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	43, // 31: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	43, // 32: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	43, // 33: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
 	1,  // 34: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	42, // 35: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	42, // 36: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	42, // 37: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	35, // 38: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	43, // 35: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	43, // 36: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	43, // 37: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	36, // 38: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
 	1,  // 39: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	46, // 40: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	47, // 40: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
 	0,  // 41: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	47, // 42: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	48, // 42: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
 	1,  // 43: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	48, // 44: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	48, // 45: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	36, // 46: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	49, // 44: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	49, // 45: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	37, // 46: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
 	1,  // 47: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
 	1,  // 48: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	49, // 49: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,  // 50: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	47, // 51: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	45, // 52: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	50, // 53: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 54: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 55: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 56: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 57: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	45, // 58: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	51, // 59: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	37, // 60: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	45, // 61: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	41, // 62: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	41, // 63: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	45, // 64: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	15, // 65: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	41, // 66: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	41, // 67: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	52, // 68: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	50, // 69: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	50, // 70: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	50, // 71: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 72: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11, // 73: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14, // 74: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	16, // 75: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	17, // 76: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	19, // 77: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	20, // 78: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	21, // 79: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	22, // 80: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	53, // 81: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,  // 82: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	54, // 83: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	55, // 84: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	24, // 85: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	56, // 86: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
-	25, // 87: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	26, // 88: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	27, // 89: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	28, // 90: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	29, // 91: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	30, // 92: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	7,  // 93: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	55, // 94: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	15, // 95: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	55, // 96: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	18, // 97: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	55, // 98: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	55, // 99: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	55, // 100: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	55, // 101: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,  // 102: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	55, // 103: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	55, // 104: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	23, // 105: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	55, // 106: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	57, // 107: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
-	55, // 108: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	55, // 109: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	55, // 110: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	58, // 111: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	46, // 112: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	31, // 113: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	93, // [93:114] is the sub-list for method output_type
-	72, // [72:93] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	50, // 49: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,  // 50: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
+	51, // 51: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
+	1,  // 52: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	48, // 53: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	46, // 54: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	52, // 55: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 56: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 57: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 58: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 59: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	46, // 60: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	53, // 61: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	38, // 62: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	46, // 63: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	42, // 64: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	42, // 65: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	46, // 66: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	15, // 67: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	42, // 68: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	42, // 69: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	54, // 70: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	52, // 71: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	52, // 72: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	52, // 73: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 74: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11, // 75: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14, // 76: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	16, // 77: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	17, // 78: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	19, // 79: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	20, // 80: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	22, // 81: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	23, // 82: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	55, // 83: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,  // 84: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	21, // 85: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
+	56, // 86: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	57, // 87: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	25, // 88: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	58, // 89: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	26, // 90: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	27, // 91: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	28, // 92: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	29, // 93: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	30, // 94: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	31, // 95: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	7,  // 96: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	57, // 97: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	15, // 98: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	57, // 99: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	18, // 100: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	57, // 101: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	57, // 102: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	57, // 103: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	57, // 104: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,  // 105: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	57, // 106: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	59, // 107: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
+	57, // 108: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	24, // 109: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	57, // 110: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	60, // 111: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	57, // 112: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	57, // 113: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	57, // 114: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	61, // 115: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	47, // 116: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	32, // 117: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	96, // [96:118] is the sub-list for method output_type
+	74, // [74:96] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -2796,6 +2860,7 @@ func file_api_gangpb_control_proto_init() {
 	file_api_gangpb_host_proto_init()
 	file_api_gangpb_host_health_proto_init()
 	file_api_gangpb_job_proto_init()
+	file_api_gangpb_job_call_proto_init()
 	file_api_gangpb_membership_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2803,7 +2868,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

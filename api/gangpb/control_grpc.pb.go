@@ -31,6 +31,7 @@ const (
 	Control_ReportDamagedCopy_FullMethodName  = "/gang.v1.Control/ReportDamagedCopy"
 	Control_GetRecordCopy_FullMethodName      = "/gang.v1.Control/GetRecordCopy"
 	Control_ReportRecordCopies_FullMethodName = "/gang.v1.Control/ReportRecordCopies"
+	Control_CallForJob_FullMethodName         = "/gang.v1.Control/CallForJob"
 	Control_PublishEvents_FullMethodName      = "/gang.v1.Control/PublishEvents"
 )
 
@@ -68,6 +69,8 @@ type ControlClient interface {
 	GetRecordCopy(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*RecordCopy, error)
 	// ReportRecordCopies returns copies to managers whose records may be older. Unusable ones are ignored.
 	ReportRecordCopies(ctx context.Context, in *RecordCopies, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// CallForJob makes a call of a job that the caller coordinates, as its owner. The caller saves the input of a new job.
+	CallForJob(ctx context.Context, in *CallForJobRequest, opts ...grpc.CallOption) (*JobCallResult, error)
 	PublishEvents(ctx context.Context, in *EventBatch, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
@@ -192,6 +195,16 @@ func (c *controlClient) ReportRecordCopies(ctx context.Context, in *RecordCopies
 	return out, nil
 }
 
+func (c *controlClient) CallForJob(ctx context.Context, in *CallForJobRequest, opts ...grpc.CallOption) (*JobCallResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JobCallResult)
+	err := c.cc.Invoke(ctx, Control_CallForJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) PublishEvents(ctx context.Context, in *EventBatch, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -236,6 +249,8 @@ type ControlServer interface {
 	GetRecordCopy(context.Context, *JobRequest) (*RecordCopy, error)
 	// ReportRecordCopies returns copies to managers whose records may be older. Unusable ones are ignored.
 	ReportRecordCopies(context.Context, *RecordCopies) (*emptypb.Empty, error)
+	// CallForJob makes a call of a job that the caller coordinates, as its owner. The caller saves the input of a new job.
+	CallForJob(context.Context, *CallForJobRequest) (*JobCallResult, error)
 	PublishEvents(context.Context, *EventBatch) (*emptypb.Empty, error)
 	mustEmbedUnimplementedControlServer()
 }
@@ -279,6 +294,9 @@ func (UnimplementedControlServer) GetRecordCopy(context.Context, *JobRequest) (*
 }
 func (UnimplementedControlServer) ReportRecordCopies(context.Context, *RecordCopies) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportRecordCopies not implemented")
+}
+func (UnimplementedControlServer) CallForJob(context.Context, *CallForJobRequest) (*JobCallResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method CallForJob not implemented")
 }
 func (UnimplementedControlServer) PublishEvents(context.Context, *EventBatch) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PublishEvents not implemented")
@@ -491,6 +509,24 @@ func _Control_ReportRecordCopies_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_CallForJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CallForJobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).CallForJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_CallForJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).CallForJob(ctx, req.(*CallForJobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_PublishEvents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(EventBatch)
 	if err := dec(in); err != nil {
@@ -555,6 +591,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportRecordCopies",
 			Handler:    _Control_ReportRecordCopies_Handler,
+		},
+		{
+			MethodName: "CallForJob",
+			Handler:    _Control_CallForJob_Handler,
 		},
 		{
 			MethodName: "PublishEvents",

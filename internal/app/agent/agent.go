@@ -226,8 +226,8 @@ func (a *agent) openWorker() error {
 	}
 	a.worker = worker.NewHost(worker.Config{
 		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: cmp.Or[worker.Zones](a.config.Zones, a.zones),
-		WaitUntilMember: a.waitUntilMember,
-		OpenGroup:       openGroup, ConnectWorker: a.connectWorker, Ping: a.ping, HiddenPaths: a.config.HiddenPaths, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
+		WaitUntilMember: a.waitUntilMember, CallForJob: a.callForJob,
+		OpenGroup: openGroup, ConnectWorker: a.connectWorker, Ping: a.ping, HiddenPaths: a.config.HiddenPaths, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 	})
 	a.onClose(a.worker.Close)
 	a.coordinators = &coordinators{agent: a}

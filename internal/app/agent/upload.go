@@ -104,7 +104,7 @@ func (s *jobDataService) PutFile(stream grpc.ClientStreamingServer[gangpb.PutFil
 	return stream.SendAndClose(&emptypb.Empty{})
 }
 
-func (s *jobDataService) commitInput(ctx context.Context, job *gangpb.Job, image *store.Image, storedBytes uint64) error {
+func (a *agent) commitInput(ctx context.Context, job *gangpb.Job, image *store.Image, storedBytes uint64) error {
 	// Behind the paced saves of other jobs, the copy of a small input would get one batch a second.
 	const maxUrgentInputBytes = 32 << 20
 	if storedBytes <= maxUrgentInputBytes {
@@ -113,21 +113,21 @@ func (s *jobDataService) commitInput(ctx context.Context, job *gangpb.Job, image
 	request := &gangpb.PlanCheckpointRequest{Job: getIncarnation(job)}
 	var refusal error
 	for {
-		plan, err := s.control.PlanCheckpoint(ctx, request)
+		plan, err := a.control.PlanCheckpoint(ctx, request)
 		if refusal != nil && (err != nil || slices.Contains(request.AvoidHosts, plan.DirectoryReplica)) {
 			return refusal
 		}
 		if err != nil {
 			return err
 		}
-		saved, err := s.pinAsPlanned(ctx, image, store.Generation{}, plan)
+		saved, err := a.pinAsPlanned(ctx, image, store.Generation{}, plan)
 		if err == nil {
 			checkpoint := &gangpb.Checkpoint{Generation: &gangpb.Generation{}, Directory: saved, StoredBytes: storedBytes, CutTime: timestamppb.Now()}
-			_, err = s.control.CommitCheckpoint(ctx, &gangpb.CommitCheckpointRequest{Job: request.Job, Checkpoint: checkpoint})
+			_, err = a.control.CommitCheckpoint(ctx, &gangpb.CommitCheckpointRequest{Job: request.Job, Checkpoint: checkpoint})
 			return err
 		}
 		request.AvoidHosts = append(request.AvoidHosts, plan.DirectoryReplica)
-		refusal = s.describeReplicaRefusal(err, storedBytes)
+		refusal = a.describeReplicaRefusal(err, storedBytes)
 		if _, isReplicaFailure := errors.AsType[*workerpb.Failure](err); !isReplicaFailure || len(request.AvoidHosts) == maxReplicaAttemptCount {
 			return cmp.Or(refusal, status.Errorf(codes.Unavailable, "save the input of job %s: %v", job.Id, err))
 		}

@@ -18,6 +18,8 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/app/jobspec"
 	"github.com/gang-cluster/gang/internal/app/slurm"
+	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/host/step"
 )
 
 // maxScriptHeaderBytes is how much of a program is searched for #SBATCH lines.
@@ -55,11 +57,14 @@ func (a *application) runSlurmCommand(command *cobra.Command, program *slurm.Com
 	var cluster *client.Client
 	session := &slurm.Session{Stdin: a.stdin, Stdout: a.stdout, Stderr: a.stderr, Now: time.Now(), FormatError: formatError}
 	session.Connect = func() (_ slurm.Cluster, err error) {
+		if isInsideJob() && a.configPath == "" && os.Getenv(config.ClientPathVariable) == "" {
+			return slurm.NewJobCluster(), nil
+		}
 		cluster, err = a.openClient()
 		return cluster, err
 	}
 	session.RunAttached = func(ctx context.Context, spec *gangpb.JobSpec) (err error) {
-		if _, err := session.Connect(); err != nil {
+		if cluster, err = a.openClient(); err != nil {
 			return err
 		}
 		var options launchOptions
@@ -88,6 +93,11 @@ func (a *application) runSlurmCommand(command *cobra.Command, program *slurm.Com
 	}
 	fmt.Fprintf(a.stderr, "%s: error: %s\n", program.Name, formatError(err))
 	return exitCode(exitError)
+}
+
+func isInsideJob() bool {
+	_, err := os.Stat(step.AllocationPath)
+	return err == nil
 }
 
 func (a *application) newSlurmLinksCommand() *cobra.Command {

@@ -35,6 +35,10 @@ func (c *Core) ListJobSummaries(request *gangpb.ListJobSummariesRequest) []*gang
 func (c *Core) buildSummary(j *job) *gangpb.JobSummary {
 	saved := j.saved.GetJob()
 	spec := saved.GetSpec()
+	directory := spec.GetWorkingDirectory()
+	if spec.GetSlurm() != nil {
+		directory = cmp.Or(spec.GetPrograms()[0].GetWorkingDirectory(), directory)
+	}
 	summary := &gangpb.JobSummary{
 		Id: saved.GetId(), Number: saved.GetNumber(), Name: spec.GetName(), Owner: saved.GetOwner(),
 		State: saved.GetState(), Cause: saved.GetCause().GetKind(), ExitCode: saved.GetExitCode(), WaitCause: j.getWaitCause(),
@@ -44,7 +48,7 @@ func (c *Core) buildSummary(j *job) *gangpb.JobSummary {
 		RunSeconds: int64(c.getRunTime(j) / time.Second), TimeLimitSeconds: spec.GetTimeLimit().GetSeconds(),
 		RankCount: uint32(spec.CountRanks()), VmCount: uint32(spec.CountVMs()),
 		CpusPerRank: spec.GetCpusPerRank(), MemoryBytesPerRank: spec.GetMemoryBytesPerRank(), Priority: spec.GetPriority(),
-		WorkingDirectory: spec.GetWorkingDirectory()[:min(len(spec.GetWorkingDirectory()), maxSummaryDirectoryLength)], Slurm: spec.GetSlurm(),
+		WorkingDirectory: directory[:min(len(directory), maxSummaryDirectoryLength)], Slurm: spec.GetSlurm(),
 		IsCompleting:       saved.IsDeliveryPending() || saved.GetStopRequest() != nil && !saved.GetState().IsFinal(),
 		HasUnwrittenOutput: j.explainUnwrittenOutput() != "",
 	}

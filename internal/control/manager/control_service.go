@@ -67,6 +67,12 @@ func (s *controlService) ReportDamagedCopy(ctx context.Context, request *gangpb.
 	})
 }
 
+func (s *controlService) CallForJob(ctx context.Context, request *gangpb.CallForJobRequest) (*gangpb.JobCallResult, error) {
+	return callCoreAfterStartup(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.JobCallResult, error) {
+		return core.CallForJob(caller.Name, request)
+	})
+}
+
 func (s *controlService) PublishEvents(ctx context.Context, batch *gangpb.EventBatch) (*emptypb.Empty, error) {
 	return command(ctx, s.manager, func(core *leader.Core, caller pki.Identity) error {
 		core.PublishEvents(caller.Name, batch)

@@ -77,7 +77,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 	g.network, err = h.Network.OpenJob(vnet.JobConfig{
 		ID: job.Id, Incarnation: job.Incarnation, Secret: job.NetworkSecret, HostName: h.Name,
 		Placement: listLocations(job), OnStreamFailure: g.reportBroken, FailureTimeout: h.FailureTimeout,
-		Outbound: vnet.OutboundConfig{Destinations: job.ListOutboundDestinations(), CallGateway: g.shared.callGateway},
+		Outbound: vnet.OutboundConfig{Destinations: job.ListGatewayDestinations(), CallGateway: g.shared.callGateway},
 	})
 	if err != nil {
 		return nil, err

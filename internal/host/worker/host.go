@@ -52,6 +52,8 @@ type Config struct {
 	ConnectWorker func(address string) (workerpb.WorkerClient, error)
 	// WaitUntilMember returns while the leader cannot have evicted this host, or with an error once ctx has ended.
 	WaitUntilMember func(ctx context.Context) error
+	// CallForJob makes a call of a job at the leader.
+	CallForJob func(context.Context, *gangpb.JobIncarnation, *gangpb.JobCall) (*gangpb.JobCallResult, error)
 	// Ping returns an error if the agent at address does not answer.
 	Ping func(ctx context.Context, address string) error
 	// ProbeStreamAddress returns an error if no stream between ranks can be opened to address.

@@ -12,6 +12,7 @@ import (
 func (j *job) openGateway(shared *sharedState, description *gangpb.Job) *gateway.Gateway {
 	return gateway.New(j.ctx, gateway.Config{
 		Destinations: description.ListOutboundDestinations(), WaitUntilMember: j.config.WaitUntilMember,
+		LocalAddress: gangpb.JobCallAddress, ServeLocally: j.newJobCallServer(shared, description),
 		WaitForPublication: func(ctx context.Context) error { return j.waitForPublication(ctx, shared) },
 	})
 }

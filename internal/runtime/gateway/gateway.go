@@ -35,6 +35,9 @@ type Config struct {
 	WaitUntilMember func(context.Context) error
 	// WaitForPublication, if set, returns once the files that the job closed before the call are published.
 	WaitForPublication func(context.Context) error
+	// ServeLocally, if set, gets each connection to LocalAddress, whose bytes wait for no publication.
+	ServeLocally func(context.Context, net.Conn)
+	LocalAddress netip.AddrPort
 	// Resolver is nil for the host's.
 	Resolver *net.Resolver
 }
@@ -66,8 +69,9 @@ func startOperation(operation func() ([]byte, error)) *result {
 }
 
 type connection struct {
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx     context.Context
+	cancel  context.CancelFunc
+	isLocal bool
 	// socket is valid once opening has succeeded.
 	opening *result
 	socket  *net.TCPConn
@@ -153,20 +157,23 @@ func (g *Gateway) resolveName(ctx context.Context, name string) (allowed []*vnet
 func (g *Gateway) open(id uint64, encoded *vnetpb.Address) *result {
 	address, _ := netip.AddrFromSlice(encoded.GetIp()) // No list allows the zero value.
 	target := netip.AddrPortFrom(address, uint16(encoded.GetPort()))
+	isLocal := g.config.ServeLocally != nil && target == g.config.LocalAddress
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
 	case g.connections[id] != nil:
 		return g.connections[id].opening
-	case !g.config.Destinations.Allows(target):
+	case !isLocal && !g.config.Destinations.Allows(target):
 		return newFailure(syscall.ENETUNREACH)
 	case len(g.connections) >= maxConnectionCount:
 		return newFailure(syscall.EADDRNOTAVAIL)
 	}
-	c := &connection{writeLock: semaphore.NewWeighted(1)}
+	c := &connection{isLocal: isLocal, writeLock: semaphore.NewWeighted(1)}
 	c.ctx, c.cancel = context.WithCancel(g.ctx)
 	c.opening = startOperation(func() (_ []byte, err error) {
-		if err = g.config.WaitUntilMember(c.ctx); err == nil {
+		if err = g.config.WaitUntilMember(c.ctx); err == nil && isLocal {
+			err = c.connectLocally(g.config.ServeLocally)
+		} else if err == nil {
 			err = c.dial(target)
 		}
 		if err != nil {
@@ -226,7 +233,7 @@ func (g *Gateway) write(c *connection, write *vnetpb.GatewayWrite) error {
 		return syscall.ECONNRESET
 	}
 	data := write.Data[min(c.writtenOffset-write.Offset, uint64(len(write.Data))):]
-	if c.writeError == nil && len(data) > 0 && g.config.WaitForPublication != nil {
+	if c.writeError == nil && len(data) > 0 && !c.isLocal && g.config.WaitForPublication != nil {
 		c.writeError = g.config.WaitForPublication(c.ctx)
 	}
 	if c.writeError == nil {

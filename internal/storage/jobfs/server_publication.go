@@ -283,6 +283,15 @@ func (s *Server) RecordPublication(sequence uint64) {
 	}
 }
 
+// RequireSnapshot makes the next WaitForPublication wait for a snapshot that follows this call, even if no file has changed.
+func (s *Server) RequireSnapshot() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.publication.isTracking {
+		s.publication.lastClose = s.tree.takeSequence()
+	}
+}
+
 // WaitForPublication returns once every file that was closed before the call is published. From its first call on, all paths are.
 // It calls onDemand if that needs a cut.
 func (s *Server) WaitForPublication(ctx context.Context, onDemand func()) error {
