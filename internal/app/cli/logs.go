@@ -3,10 +3,12 @@ package cli
 import (
 	"bytes"
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/api/gangpb"
 )
 
 func (a *application) newLogsCommand() *cobra.Command {
@@ -18,6 +20,9 @@ func (a *application) newLogsCommand() *cobra.Command {
 		Args:              expectArguments("JOB"),
 		ValidArgsFunction: completeInOrder(a.completeJob),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			if job, err := cluster.GetJob(ctx, &gangpb.JobRequest{Job: arguments[0]}); err == nil && len(job.GetSpec().GetPublishedLogs()) > 0 {
+				a.printMessage("the output of this job's script is in %s", strings.Join(job.GetSpec().GetPublishedLogs(), " and "))
+			}
 			printer := a.newJobLogPrinter(label, isSavedOnly)
 			if isJSON {
 				printer.options.OnOutput, printer.stdoutLog, printer.stderrLog = a.printOutputAsJSON, nil, nil

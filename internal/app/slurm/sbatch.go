@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/kballard/go-shellquote"
 	"golang.org/x/sync/errgroup"
@@ -145,9 +146,12 @@ func (b *batchSubmission) submitJobs(ctx context.Context) ([]*gangpb.Job, error)
 	if err := b.resolveDependencies(ctx); err != nil {
 		return nil, err
 	}
-	array := b.request.array
+	if err := b.prepareSharedLogs(ctx); err != nil {
+		return nil, err
+	}
+	array, isDryRun := b.request.array, b.request.has("test-only")
 	if len(array.indexes) == 0 {
-		job, err := b.submitJob(ctx, b.buildTaskSpec(nil))
+		job, err := b.submitJob(ctx, b.buildTaskSpec(nil), isDryRun)
 		return []*gangpb.Job{job}, err
 	}
 	jobs := make([]*gangpb.Job, len(array.indexes))
@@ -155,7 +159,7 @@ func (b *batchSubmission) submitJobs(ctx context.Context) ([]*gangpb.Job, error)
 		return b.buildTaskSpec(&gangpb.ArrayTask{JobNumber: jobs[0].GetNumber(), Index: array.indexes[position], MaxRunningCount: array.maxRunningCount})
 	}
 	var err error
-	if jobs[0], err = b.submitJob(ctx, buildSpec(0)); err != nil || b.request.has("test-only") {
+	if jobs[0], err = b.submitJob(ctx, buildSpec(0), isDryRun); err != nil || isDryRun {
 		return jobs[:1], err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -164,7 +168,7 @@ func (b *batchSubmission) submitJobs(ctx context.Context) ([]*gangpb.Job, error)
 	for position := 1; position < len(jobs) && groupCtx.Err() == nil; position++ {
 		spec := buildSpec(position)
 		group.Go(func() (err error) {
-			jobs[position], err = b.submitJob(groupCtx, spec)
+			jobs[position], err = b.submitJob(groupCtx, spec, false)
 			return err
 		})
 	}
@@ -179,6 +183,43 @@ func (b *batchSubmission) submitJobs(ctx context.Context) ([]*gangpb.Job, error)
 		}
 	}
 	return jobs, err
+}
+
+// prepareSharedLogs creates the logs to which several jobs may append, because two jobs that both create a file have a conflict.
+// A log of all tasks of an array is truncated now, instead of by each task.
+func (b *batchSubmission) prepareSharedLogs(ctx context.Context) error {
+	flags := os.O_WRONLY | os.O_CREATE | syscall.O_NONBLOCK
+	if b.request.variables[openModeVariable] != "a" {
+		flags |= os.O_TRUNC
+	}
+	logs := b.completeSpec(b.common, b.request, b.script, nil).GetPublishedLogs()
+	if indexes := b.request.array.indexes; len(indexes) > 0 {
+		others := b.completeSpec(b.common, b.request, b.script, &gangpb.ArrayTask{Index: indexes[0]}).GetPublishedLogs()
+		logs = slices.DeleteFunc(logs, func(log string) bool { return !slices.Contains(others, log) })
+	} else if flags&os.O_TRUNC != 0 {
+		return nil
+	}
+	logs = slices.DeleteFunc(logs, func(log string) bool { return escapePercent(gangpb.ExpandJobNumbers(log, 0, 0)) != log })
+	if len(logs) == 0 || b.request.has("test-only") {
+		return nil
+	}
+	// A job that is refused must change no file.
+	if _, err := b.submitJob(ctx, b.buildTaskSpec(nil), true); err != nil {
+		return err
+	}
+	for _, log := range logs {
+		path := gangpb.ExpandJobNumbers(log, 0, 0)
+		if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+			return err
+		}
+		file, err := os.OpenFile(path, flags, 0o666)
+		if err != nil {
+			return err
+		}
+		_ = file.Close() // Nothing was written.
+		b.request.sharedLogs = append(b.request.sharedLogs, log)
+	}
+	return nil
 }
 
 func (b *batchSubmission) resolveDependencies(ctx context.Context) error {
@@ -218,9 +259,9 @@ func (b *batchSubmission) buildTaskSpec(task *gangpb.ArrayTask) *gangpb.JobSpec 
 	return spec
 }
 
-func (b *batchSubmission) submitJob(ctx context.Context, spec *gangpb.JobSpec) (*gangpb.Job, error) {
+func (b *batchSubmission) submitJob(ctx context.Context, spec *gangpb.JobSpec, isDryRun bool) (*gangpb.Job, error) {
 	return b.cluster.SubmitJob(ctx, spec, client.SubmitOptions{
-		Stdin: io.NewSectionReader(strings.NewReader(b.script.text), 0, int64(len(b.script.text))), IsUnattended: true, DryRun: b.request.has("test-only"),
+		Stdin: io.NewSectionReader(strings.NewReader(b.script.text), 0, int64(len(b.script.text))), IsUnattended: true, DryRun: isDryRun,
 	})
 }
 

@@ -38,6 +38,9 @@ var sbatchVariables = map[string]string{
 	"SBATCH_GPUS_PER_TASK": "gpus-per-task", "SBATCH_CONTAINER": "container", "SBATCH_CHECKPOINT_INTERVAL": "checkpoint-interval",
 }
 
+// openModeVariable is "a" or "t", if the option is given.
+const openModeVariable = "SLURM_OPEN_MODE"
+
 // signalCheckPeriod is how often Slurm tests whether a warning signal is due. A longer lead time than the time limit has that delay there.
 const signalCheckPeriod = 30 * time.Second
 
@@ -50,6 +53,8 @@ type batchRequest struct {
 	array        taskArray
 	dependencies []dependency
 	isSingleton  bool
+	// sharedLogs has the patterns of the logs that sbatch has created, and that no job truncates.
+	sharedLogs []string
 	// variables has the SLURM_ variables that follow from the options.
 	variables map[string]string
 }
@@ -89,7 +94,7 @@ func newBatchRequest(line commandLine, now time.Time) (*batchRequest, error) {
 			if text == "" || !strings.HasPrefix("append", strings.ToLower(text)) && !strings.HasPrefix("truncate", strings.ToLower(text)) {
 				return fmt.Errorf("%q is not append or truncate", text)
 			}
-			r.variables["SLURM_OPEN_MODE"] = strings.ToLower(text[:1])
+			r.variables[openModeVariable] = strings.ToLower(text[:1])
 			return nil
 		}),
 		r.parseOption("gres", func(text string) error {

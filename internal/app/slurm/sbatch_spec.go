@@ -20,18 +20,17 @@ import (
 	"github.com/gang-cluster/gang/internal/base/pathname"
 )
 
-// scriptLauncher is the program of a job of sbatch. Its standard input is the script. Its arguments are the open mode, the paths
-// of the three streams, and the script's arguments. The logs are ordinary files of the job, so they roll back with it.
+// scriptLauncher is the program of a job of sbatch. Its standard input is the script. Its arguments are an open mode for
+// each log, the paths of the three streams, and the script's arguments. The logs are ordinary files of the job, so they roll back with it.
 //
 // It runs in `bash -p`, which reads no start-up file and, unlike dash, passes exported functions such as `module` on.
 const scriptLauncher = `set -e
 directory=$(command -p mktemp -d /tmp/slurm-job.XXXXXX)
 command -p cat >"$directory/slurm_script"
 command -p chmod 700 "$directory/slurm_script"
-for log in "$3" "$4"; do
-	[ -d "${log%/*}/" ] || command -p mkdir -p "${log%/*}"
-	[ "$1" = a ] || : >"$log"
-done
+for log in "$3" "$4"; do [ -d "${log%/*}/" ] || command -p mkdir -p "${log%/*}"; done
+[ "${1:0:1}" = a ] || : >"$3"
+[ "${1:1:1}" = a ] || : >"$4"
 exec >>"$3"
 if [ "$4" = "$3" ]; then exec 2>&1; else exec 2>>"$4"; fi
 exec <"$2" "$directory/slurm_script" "${@:5}"`
@@ -116,13 +115,19 @@ func (s *Session) completeSpec(common *gangpb.JobSpec, r *batchRequest, script b
 	}
 	output := cmp.Or(r.getValue("output"), defaultOutput)
 	logs := []string{resolve(output), resolve(cmp.Or(r.getValue("error"), output))}
+	modes := ""
 	for index, log := range logs {
 		if log != os.DevNull {
 			logs[index] = addLog(spec, log)
 		}
+		if slices.Contains(r.sharedLogs, logs[index]) {
+			modes += "a"
+		} else {
+			modes += cmp.Or(r.variables[openModeVariable], "t")
+		}
 	}
 	program := spec.GetPrograms()[0]
-	program.Arguments = []string{"bash", "-p", "-c", escapePercent(scriptLauncher), "sbatch", cmp.Or(r.variables["SLURM_OPEN_MODE"], "t"), resolve(cmp.Or(r.getValue("input"), os.DevNull))}
+	program.Arguments = []string{"bash", "-p", "-c", escapePercent(scriptLauncher), "sbatch", modes, resolve(cmp.Or(r.getValue("input"), os.DevNull))}
 	program.Arguments = append(program.Arguments, logs...)
 	for _, argument := range script.arguments {
 		program.Arguments = append(program.Arguments, escapePercent(argument))

@@ -54,6 +54,9 @@ func (c *fakeCluster) ListHosts(context.Context, *emptypb.Empty, ...grpc.CallOpt
 func (c *fakeCluster) SubmitJob(_ context.Context, spec *gangpb.JobSpec, options client.SubmitOptions) (*gangpb.Job, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if options.DryRun {
+		return nil, nil
+	}
 	if c.specLimit > 0 && len(c.specs) == c.specLimit {
 		return nil, errors.New("too many jobs")
 	}
@@ -297,6 +300,21 @@ func TestArrayTasksGetTheirIndexesAndDependencies(t *testing.T) {
 	}
 	if diff := cmp.Diff([]string{"0 slurm-%A_1.out true j6:0 j3:1", "100 slurm-%A_7.out true j8:0 j3:1"}, actual); diff != "" {
 		t.Error(diff)
+	}
+}
+
+func TestSharedLogIsCreatedOnceAndAppendedTo(t *testing.T) {
+	for options, expected := range map[string]string{"-a 0-1": `at ""`, "-a 0-1 --open-mode=append": `aa "old"`, "": `tt "old"`} {
+		directory := t.TempDir()
+		if err := os.WriteFile(filepath.Join(directory, "all"), []byte("old"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		arguments := submitScript(t, directory, "sbatch -o all -e %a.err "+options, "#!/bin/sh\n").specs[0].GetPrograms()[0].GetArguments()
+		contents, _ := os.ReadFile(filepath.Join(directory, "all"))
+		entries, _ := os.ReadDir(directory)
+		if actual := fmt.Sprintf("%s %q", arguments[5], contents); actual != expected || len(entries) != 1 {
+			t.Errorf("%q gives the modes and log %s and the files %v, expected %s and no other file", options, actual, entries, expected)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -21,6 +22,8 @@ type publicationSchedule struct {
 	demand workerpb.PublicationDemand
 	// period is the running time that pays for the previous cut.
 	period time.Duration
+	// account is the job's at the previous commit of this incarnation, or nil.
+	account *gangpb.TimeAccount
 }
 
 // PublicationUpdate carries Job.publication, whenever the leader sends the job's record.
@@ -30,9 +33,11 @@ func (u PublicationUpdate) applyTo(c *Coordinator) { c.job.Publication = u.Publi
 
 // recordCutCost follows the commit of a cut that took duration.
 func (c *Coordinator) recordCutCost(checkpoint *gangpb.Checkpoint, duration time.Duration) {
-	// The account ends at the cut, so it covers the earlier checkpoints, with the slowdown during their saves.
-	meanCost := time.Duration(checkpoint.GetTimeAccount().GetCheckpointSeconds() * float64(time.Second) / float64(max(checkpoint.GetId(), 2)-1))
-	c.publication.period = max(earlyCutCostRatio*max(checkpoint.GetPause().AsDuration(), meanCost), earlyCutDurationRatio*duration)
+	p, account := &c.publication, c.ledger.ComputeAccount()
+	// The account has the slowdown during a save, too.
+	addedSeconds := account.GetCheckpointSeconds() - cmp.Or(p.account, checkpoint.GetTimeAccount(), account).GetCheckpointSeconds()
+	cost := max(checkpoint.GetPause().AsDuration(), time.Duration(addedSeconds*float64(time.Second)))
+	p.period, p.account = max(earlyCutCostRatio*cost, earlyCutDurationRatio*duration), account
 }
 
 // isEarlyCutDue reports whether a cut should start now for the sake of published files.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -103,4 +104,15 @@ func (a *applier) hasPrefix(first, second io.Reader, length int64) bool {
 		}
 	}
 	return true
+}
+
+// isStagedLog reports whether localPath is a log. Jobs that overwrite each other's logs have no conflict, because their results are intact.
+func (a *applier) isStagedLog(localPath string) bool {
+	// The logs come last.
+	for _, staged := range slices.Backward(a.stagedEntries) {
+		if !staged.entry.IsLog || staged.localPath == localPath {
+			return staged.entry.IsLog
+		}
+	}
+	return false
 }

@@ -163,7 +163,7 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 			continue
 		case err != nil && !errors.Is(err, fs.ErrExist):
 			return err
-		case a.isInLiveBase(localPath):
+		case a.isInLiveBase(localPath) && !a.isStagedLog(localPath):
 			a.addConflict(fmt.Sprintf("the job did not start from the existing version of %q, which changed while the job ran; that version is now %q", localPath, backupPath))
 		case !a.options.KeepsOutputBefore.IsZero():
 			a.appendWarning(fmt.Sprintf("the existing version of %q may be the result of another job; that version is now %q", localPath, backupPath))
