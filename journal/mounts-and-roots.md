@@ -9,7 +9,7 @@ directory was never seen, even under `--mount`. A cycle started cold, because `-
 
 | Option | Result |
 |---|---|
-| A root with a live base | Right in every case, and not built: it changes the lookup, the stored tree and the write-back. See below |
+| A root with a live base | Right in every case, and built later: [live-base.md](live-base.md). The rules here remain for roots that the hosts do not share |
 | Refuse every link into a mount | Nothing is silent, but a read-only link to one day of a mounted archive is the common case. Two existing reproducers do that, and would be refused |
 | Bind the mount over the root | A mount inside a root stays live, but the capture classifies files by the root that contains their path. Not tried |
 | **The mount takes precedence, and only an explicit request overrides it** | Reads are right, and nothing is uploaded. A write through such a link fails with `EROFS` until `--write` names the directory |

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -43,7 +44,8 @@ type Client struct {
 	path        string
 	config      *config.Client
 
-	sharedUploads sharedUploads
+	sharedUploads  sharedUploads
+	sharingChecker atomic.Pointer[sharingChecker]
 }
 
 // Open reads the client configuration at path. An empty path selects $GANG_CONFIG or a default

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
@@ -19,26 +22,35 @@ const maxPathEntryCount = 512
 
 // addRoots returns a copy of spec with all roots of the job, and adds them to packOptions.
 func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options SubmitOptions, packOptions *transfer.PackOptions) (*gangpb.JobSpec, error) {
-	request := transfer.RootRequest{MountedPaths: spec.GetMounts(), UsedPaths: spec.GetUsedPaths(), PrivateDirectories: []string{"/tmp", "/var/tmp", "/dev/shm"}}
+	request := transfer.RootRequest{MountedPaths: spec.GetMounts(), UsedPaths: spec.GetUsedPaths(), NamedPaths: spec.GetNamedPaths(), PrivateDirectories: []string{"/tmp", "/var/tmp", "/dev/shm"}}
 	for _, entry := range spec.GetEnvironment() {
 		if home, isHome := strings.CutPrefix(entry, "HOME="); isHome && home != "" {
 			request.HomeDirectory = home
+		} else if paths, isPythonPath := strings.CutPrefix(entry, "PYTHONPATH="); isPythonPath {
+			request.PythonPaths = filepath.SplitList(paths)
 		}
 	}
-	checker, err := c.newSharingChecker(ctx, spec)
+	checker, err := c.getSharingChecker(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
-	request.SharedPaths, request.IsShared = checker.sharedPaths, func(directory string) bool { return checker.isShared(ctx, directory) }
-	if err := checkLiveRequests(spec, options.InputDirectory, request.IsShared); err != nil {
+	request.SharedPaths, request.IsShared = checker.sharedPaths, func(directory string) bool { return checker.checkDirectory(ctx, directory).GetHasSameAccess() }
+	if err := checkLiveRequests(spec, options.InputDirectory, func(directory string) bool { return checker.checkDirectory(ctx, directory).GetIsShared() }); err != nil {
 		return nil, err
 	}
 	if os.Getenv(uploadRootsVariable) == "1" {
 		request.IsShared = nil
 	}
 	packOptions.HasLiveWorkingDirectory = spec.GetHasLiveWorkingDirectory()
+	realInput, _ := getRealPath(options.InputDirectory) // FindRoots reports the error.
 	for _, root := range spec.GetRoots() {
-		request.WrittenPaths = append(request.WrittenPaths, root.GetPath())
+		realPath, err := getRealPath(root.GetPath())
+		switch {
+		case !root.GetHasLiveBase() || err != nil || !pathname.IsWithin(realPath, realInput):
+			request.WrittenPaths = append(request.WrittenPaths, root.GetPath())
+		case !root.GetIsFile() || !slices.Contains(spec.GetLogFiles(), strings.TrimPrefix(realPath, realInput+"/")) && checker.checkDirectory(ctx, filepath.Dir(realPath)).GetHasSameAccess():
+			packOptions.LivePaths = append(packOptions.LivePaths, realPath)
+		}
 	}
 	if len(spec.GetAfter()) > 0 && !options.DryRun {
 		query := proto.CloneOf(spec)
@@ -61,6 +73,8 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 		options.OnWarning(fmt.Sprintf("the link target %s%s is in a --mount, so the job reads it from its host and cannot write it; --write uploads a writable copy", paths[0], others))
 	}
 	spec, packOptions.Roots, packOptions.IncludedPaths, packOptions.OutputOnly = proto.CloneOf(spec), layout.Roots, layout.IncludedPaths, layout.OutputOnly
+	packOptions.HomeDirectory, packOptions.WrittenPaths = layout.HomeDirectory, layout.WrittenPaths
+	spec.HostTrees, spec.WrittenPaths = layout.HostTrees, layout.WrittenPaths[:min(len(layout.WrittenPaths), dirformat.MaxRootCount)]
 	spec.Roots, spec.InputLinks = nil, &gangpb.DirectoryLinks{} // The output is written through no link.
 	for _, root := range layout.Roots {
 		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile, FileSystem: layout.FileSystems[root.Path], HasLiveBase: root.HasLiveBase})
@@ -75,7 +89,7 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 	return spec, nil
 }
 
-// checkLiveRequests returns an error unless each directory for which spec asks for a live base can have one.
+// checkLiveRequests returns an error unless each directory for which spec asks for a live base can have one. A file that cannot is uploaded.
 func checkLiveRequests(spec *gangpb.JobSpec, inputDirectory string, isShared func(directory string) bool) error {
 	var directories []string
 	if spec.GetHasLiveWorkingDirectory() {
@@ -85,7 +99,7 @@ func checkLiveRequests(spec *gangpb.JobSpec, inputDirectory string, isShared fun
 		directories = append(directories, inputDirectory)
 	}
 	for _, root := range spec.GetRoots() {
-		if root.GetHasLiveBase() {
+		if root.GetHasLiveBase() && !root.GetIsFile() {
 			directories = append(directories, root.GetPath())
 		}
 	}
@@ -95,7 +109,7 @@ func checkLiveRequests(spec *gangpb.JobSpec, inputDirectory string, isShared fun
 			return err
 		}
 		if !isShared(realPath) {
-			return fmt.Errorf("%s is not on a file system that this machine shares with every host", directory)
+			return fmt.Errorf("%s is not on a file system that this machine shares with every host, so the job cannot see the files that arrive there", directory)
 		}
 	}
 	return nil

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -19,25 +21,35 @@ const (
 	// maxCheckedHostCount bounds the hosts that one submission asks. A job fails by name on another that lacks a live base.
 	maxCheckedHostCount = 32
 	// firstAnswerTimeout bounds the wait for any host, and laterAnswerTimeout that for the others.
-	firstAnswerTimeout = 20 * time.Second
-	laterAnswerTimeout = time.Second
+	firstAnswerTimeout     = 20 * time.Second
+	laterAnswerTimeout     = time.Second
+	sharingCheckerLifetime = time.Minute
 )
 
-// sharingChecker finds out which of this machine's directories the hosts share. It is for one goroutine.
+// sharingChecker finds out which of this machine's directories the hosts share.
 type sharingChecker struct {
-	client *Client
-	// addresses loses each host that does not answer.
-	addresses   []*gangpb.HostAddress
+	client      *Client
 	sharedPaths []string
-	results     map[string]bool
+	// host is that of the batch job for which it was created, or "".
+	host   string
+	expiry time.Time
+
+	mu sync.Mutex
+	// addresses loses each host that does not answer.
+	addresses []*gangpb.HostAddress
+	results   map[string]*gangpb.CheckSharedDirectoryResponse
 }
 
-func (c *Client) newSharingChecker(ctx context.Context, spec *gangpb.JobSpec) (*sharingChecker, error) {
+// getSharingChecker lets the members of an ensemble use one checker.
+func (c *Client) getSharingChecker(ctx context.Context, spec *gangpb.JobSpec) (*sharingChecker, error) {
+	if checker := c.sharingChecker.Load(); checker != nil && checker.host == spec.GetHost() && time.Now().Before(checker.expiry) && spec.GetEnsemble() != nil {
+		return checker, nil
+	}
 	response, err := c.ListHosts(ctx, &emptypb.Empty{})
 	if err != nil {
 		return nil, err
 	}
-	checker := &sharingChecker{client: c, results: map[string]bool{}}
+	checker := &sharingChecker{client: c, host: spec.GetHost(), expiry: time.Now().Add(sharingCheckerLifetime), results: map[string]*gangpb.CheckSharedDirectoryResponse{}}
 	for _, name := range response.GetSharedPaths() {
 		if realPath, err := getRealPath(name); err == nil {
 			checker.sharedPaths = append(checker.sharedPaths, realPath)
@@ -52,24 +64,28 @@ func (c *Client) newSharingChecker(ctx context.Context, spec *gangpb.JobSpec) (*
 		checker.addresses[i], checker.addresses[j] = checker.addresses[j], checker.addresses[i]
 	})
 	checker.addresses = checker.addresses[:min(len(checker.addresses), maxCheckedHostCount)]
+	c.sharingChecker.Store(checker)
 	return checker, nil
 }
 
-// isShared reports whether some host answers, and every one that does has the same directory.
-func (s *sharingChecker) isShared(ctx context.Context, directory string) bool {
-	isShared, isKnown := s.results[directory]
+// checkDirectory returns what all hosts that answer agree on. It may be nil.
+func (s *sharingChecker) checkDirectory(ctx context.Context, directory string) *gangpb.CheckSharedDirectoryResponse {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	result, isKnown := s.results[directory]
 	if !isKnown {
-		request := &gangpb.CheckSharedDirectoryRequest{Path: directory}
+		request := &gangpb.CheckSharedDirectoryRequest{Path: directory, Uid: uint32(os.Geteuid())}
 		request.IsDeclaredShared = slices.ContainsFunc(s.sharedPaths, func(shared string) bool { return pathname.IsWithin(directory, shared) })
-		var err error
-		request.Identity, err = livebase.IdentifyDirectory(directory, request.IsDeclaredShared)
-		isShared = err == nil && s.askHosts(ctx, request)
-		s.results[directory] = isShared
+		if identity, err := livebase.IdentifyDirectory(directory, request.IsDeclaredShared); err == nil {
+			request.Identity, request.Access = identity.Text, identity.Access
+			result = s.askHosts(ctx, request)
+		}
+		s.results[directory] = result
 	}
-	return isShared
+	return result
 }
 
-func (s *sharingChecker) askHosts(ctx context.Context, request *gangpb.CheckSharedDirectoryRequest) bool {
+func (s *sharingChecker) askHosts(ctx context.Context, request *gangpb.CheckSharedDirectoryRequest) *gangpb.CheckSharedDirectoryResponse {
 	type answer struct {
 		address  *gangpb.HostAddress
 		response *gangpb.CheckSharedDirectoryResponse
@@ -88,16 +104,18 @@ func (s *sharingChecker) askHosts(ctx context.Context, request *gangpb.CheckShar
 			answers <- result
 		}()
 	}
-	isShared := true
+	agreed := &gangpb.CheckSharedDirectoryResponse{IsShared: true, HasSameAccess: true}
 	var answered []*gangpb.HostAddress
 	for range s.addresses {
 		if result := <-answers; result.response != nil {
 			if answered = append(answered, result.address); len(answered) == 1 {
 				timer.Reset(laterAnswerTimeout)
 			}
-			isShared = isShared && result.response.GetIsShared()
+			agreed.IsShared, agreed.HasSameAccess = agreed.IsShared && result.response.IsShared, agreed.HasSameAccess && result.response.HasSameAccess
 		}
 	}
-	s.addresses = answered
-	return isShared && len(answered) > 0
+	if s.addresses = answered; len(answered) == 0 {
+		return nil
+	}
+	return agreed
 }

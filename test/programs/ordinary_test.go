@@ -77,6 +77,15 @@ func startInteractiveJob(ctx context.Context, t *testing.T, cluster *Cluster, ro
 
 func TestHomeDirectoryIsWritableAndSaved(t *testing.T) {
 	t.Parallel()
+	t.Run("shared", func(t *testing.T) { checkHomeDirectory(t, false) })
+	t.Run("private", func(t *testing.T) { checkHomeDirectory(t, true) })
+}
+
+func checkHomeDirectory(t *testing.T, isPrivate bool) {
+	environment, savedPath := []string{"HOME=$ROOT"}, "plots/level.txt"
+	if isPrivate {
+		environment, savedPath = append(environment, "GANG_UPLOAD_ROOTS=1"), "run/gang-home/rank-0/"+savedPath
+	}
 	cluster := newCluster(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
@@ -90,7 +99,7 @@ echo before >&9; echo started
 read -r line
 echo "$line" >&9; cat ~/.cache/font /var/tmp/work
 `)
-	job := startInteractiveJob(ctx, t, cluster, root, scenario{arguments: []string{"./start.sh"}, environment: []string{"HOME=$ROOT"}})
+	job := startInteractiveJob(ctx, t, cluster, root, scenario{arguments: []string{"./start.sh"}, environment: environment})
 	MustSucceed(t, job.WaitForStdout(ctx, "started"))
 	for _, operation := range []string{"migrate 0", "checkpoint", "restart"} {
 		MustSucceed(t, runOperation(ctx, cluster, operation))
@@ -98,8 +107,8 @@ echo "$line" >&9; cat ~/.cache/font /var/tmp/work
 	Must(io.WriteString(job.stdin, "after\n"))(t)
 	result := Must(job.WaitForSuccess())(t)
 	MustSucceed(t, CompareText(result.Stdout, "started\ncached\ntemporary\n"))
-	MustSucceed(t, CompareText(string(Must(os.ReadFile(root.getPath("run/gang-home/rank-0/plots/level.txt")))(t)), "before\nafter\n"))
-	for text, isExpected := range map[string]bool{"/var/tmp/work": true, ".modelrc": true, "under gang-home/rank-0": true, ".cache": false} {
+	MustSucceed(t, CompareText(string(Must(os.ReadFile(root.getPath(savedPath)))(t)), "before\nafter\n"))
+	for text, isExpected := range map[string]bool{"/var/tmp/work": true, ".modelrc": true, "under gang-home/rank-0": isPrivate, ".cache": false} {
 		if strings.Contains(result.Stderr, text) != isExpected {
 			t.Errorf("standard error is %q; expected it to contain %q: %v", result.Stderr, text, isExpected)
 		}

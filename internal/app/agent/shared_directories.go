@@ -22,5 +22,6 @@ func (s *jobDataService) CheckSharedDirectory(ctx context.Context, request *gang
 	if ctx.Err() != nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
-	return &gangpb.CheckSharedDirectoryResponse{IsShared: err == nil && identity == request.GetIdentity()}, nil
+	isShared, isSameUser := err == nil && identity.Text == request.GetIdentity(), request.GetUid() == caller.UID || livebase.HasOneIdentity()
+	return &gangpb.CheckSharedDirectoryResponse{IsShared: isShared, HasSameAccess: isShared && isSameUser && request.GetAccess()&^identity.Access == 0}, nil
 }

@@ -167,6 +167,7 @@ func (a *application) launchJob(ctx context.Context, cluster *client.Client, spe
 	options.onWarning = func(message string) { a.printMessage("warning: %s", message) }
 	if !options.detach && !options.dryRun {
 		spec.LogFiles = listLogFiles(spec.GetWorkingDirectory(), a.stdout, a.stderr)
+		spec.Roots = append(spec.Roots, listPipelineFiles(spec.GetWorkingDirectory(), a.stdout, a.stderr)...)
 	}
 	job, err := a.submitJob(ctx, cluster, spec, options)
 	switch {

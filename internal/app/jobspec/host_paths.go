@@ -130,8 +130,11 @@ func (h *hostPaths) addMounts(spec *gangpb.JobSpec, directory string, names []st
 			return fmt.Errorf("mount %q: %w", name, err)
 		}
 		h.add(h.used, path)
-		// A mount in the input directory matters only if it asks for a secret, which the upload otherwise omits.
+		// A mount in the input directory asks for a secret, which the upload otherwise omits, or for a live base.
 		isSecret := slices.ContainsFunc(nodepaths.ListHomeSecrets(spec.HomeDirectory), func(secret string) bool { return pathname.IsWithin(realPath, secret) })
+		if !isSecret && pathname.IsWithin(realPath, h.inputDirectory) && realPath != h.inputDirectory {
+			spec.Roots = append(spec.Roots, &gangpb.Root{Path: realPath, IsFile: !isDirectory(realPath), HasLiveBase: true})
+		}
 		if h.addReachable(path); (isSecret || !pathname.IsWithin(realPath, h.inputDirectory)) && !slices.Contains(spec.Mounts, realPath) {
 			spec.Mounts = append(spec.Mounts, realPath)
 			if isDirectory(realPath) {

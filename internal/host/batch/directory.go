@@ -66,7 +66,10 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 		j.log.CopyToFiles(d.server, j.description.Spec.GetLogFiles())
 	}
 	d.volume = jobfs.NewVolume(jobfs.VolumeConfig{ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, OnFailure: j.cancelDirectory, OnFatal: j.cancelDirectory})
-	d.client = jobfs.NewClient(jobfs.ClientConfig{Dial: d.dialServer, Volume: d.volume, Base: base, CacheDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.cancelDirectory})
+	d.client = jobfs.NewClient(jobfs.ClientConfig{
+		Dial: d.dialServer, Volume: d.volume, CacheDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.cancelDirectory,
+		Base: base, MountPoints: guestenv.ListMountPoints(j.description.Spec),
+	})
 	owner := j.description.Owner
 	d.mount, err = d.client.Mount(j.ctx, jobfs.MountConfig{Path: d.mountPath, UID: owner.GetUid(), GID: owner.GetGid()})
 	return d, err

@@ -35,6 +35,7 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		UserEntry:        findNameEntry("passwd", job.Owner.GetUid()), GroupEntry: findNameEntry("group", job.Owner.GetGid()),
 		SupplementaryGIDs: listSupplementaryGroups(job.Owner.GetUid()),
 		NamedPaths:        slices.Concat(job.Spec.UsedPaths, job.Spec.NamedPaths),
+		HostTrees:         job.Spec.HostTrees,
 		AwaitsStreams:     true,
 		TemporaryBytes:    job.Spec.MemoryBytesPerRank,
 		Mounts:            listRootMounts(job.Spec, source),

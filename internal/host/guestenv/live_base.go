@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 )
@@ -40,6 +41,10 @@ func NewBaseReader(job *gangpb.Job, hiddenPaths []string) *livebase.Reader {
 	}
 	config := BuildOwnerConfig(uid, job.GetOwner().GetGid())
 	config.IsHidden = isHidden
+	config.IsForeignPipe = func(truePath string) bool {
+		isWithin := func(directory string) bool { return directory != "" && pathname.IsWithin(truePath, directory) }
+		return isWithin(spec.FindHomeDirectory()) && !isWithin(spec.GetWorkingDirectory()) && !slices.ContainsFunc(spec.GetWrittenPaths(), isWithin)
+	}
 	return livebase.NewReader(config)
 }
 

@@ -86,7 +86,8 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 	g.files = jobfs.NewClient(jobfs.ClientConfig{
 		Volume: config.Volume, DialVolume: g.shared.dialVolume, Address: job.Addresses[h.Name].GetControl(),
 		Dial: g.shared.dialDirectory, CacheDirectory: filepath.Join(config.Directory, "cache"),
-		Logger: g.logger, OnFailure: g.reportBroken, OnSlowVolume: config.OnSlowVolume, Base: guestenv.NewBaseReader(job, h.HiddenPaths),
+		Logger: g.logger, OnFailure: g.reportBroken, OnSlowVolume: config.OnSlowVolume,
+		Base: guestenv.NewBaseReader(job, h.HiddenPaths), MountPoints: guestenv.ListMountPoints(job.Spec),
 	})
 	return g, nil
 }

@@ -77,15 +77,16 @@ func (c pathClassifier) leadsThroughJobDirectory(path, jobDirectory string) bool
 }
 
 // locateJobFile gives a path in the job directory to a file of it that has none. /proc shows "/" for an open file
-// that was renamed out of the root by which it was opened. A restore finds the file by its inode.
+// that was renamed out of the root by which it was opened, and another path once the host has renamed or removed a root. A restore finds the file by its inode.
 func (vm *VM) locateJobFile(reference fileReference) fileReference {
 	path, isDeleted := strings.CutSuffix(reference.path, deletedSuffix)
-	index := slices.IndexFunc(vm.config.Sandbox.Mounts, func(mount sandbox.Mount) bool { return mount.Subpath != "" })
+	index := slices.IndexFunc(vm.config.Sandbox.Mounts, func(mount sandbox.Mount) bool { return mount.Target == vm.config.JobDirectory })
 	if class, _ := vm.paths.classify(path); class == classJob || index < 0 {
 		return reference
 	}
 	var top unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, vm.config.Sandbox.Mounts[index].Source, unix.AT_STATX_DONT_SYNC, 0, &top) == nil && unix.Mkdev(top.Dev_major, top.Dev_minor) == reference.key.device {
+	if unix.Statx(unix.AT_FDCWD, vm.config.Sandbox.Mounts[index].Source, unix.AT_STATX_DONT_SYNC, 0, &top) == nil &&
+		top.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 && unix.Mkdev(top.Dev_major, top.Dev_minor) == reference.key.device {
 		if reference.path = filepath.Clean(vm.config.JobDirectory); isDeleted {
 			reference.path += deletedSuffix
 		}

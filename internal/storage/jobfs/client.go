@@ -37,6 +37,8 @@ type ClientConfig struct {
 	// Base, if set, reads the files of live bases. Those that it does not find come from the server.
 	Base   *livebase.Reader
 	Logger *slog.Logger
+	// MountPoints are the job paths on which the guests have other mounts.
+	MountPoints []string
 	// OnFailure, if set, is called once, on its own goroutine, when a mount can no longer be served.
 	// Requests then block until the mount is disconnected. The job must restart.
 	OnFailure func(error)
@@ -45,10 +47,11 @@ type ClientConfig struct {
 // Client serves one job's directory to the ranks on one host. It is connected while it has mounts,
 // so that the job does not depend on a host that its ranks have left.
 type Client struct {
-	config      ClientConfig
-	ctx         context.Context
-	cancel      context.CancelFunc
-	failureOnce sync.Once
+	config           ClientConfig
+	ctx              context.Context
+	cancel           context.CancelFunc
+	failureOnce      sync.Once
+	fixedDirectories *fixedDirectories
 
 	mu sync.Mutex
 	// connection is nil if userCount, the number of mounts that use it, is 0.
@@ -62,7 +65,7 @@ type Client struct {
 func NewClient(config ClientConfig) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{config: config, ctx: ctx, cancel: cancel, mounts: map[*Mount]struct{}{}}
+	return &Client{config: config, ctx: ctx, cancel: cancel, fixedDirectories: newFixedDirectories(config.MountPoints), mounts: map[*Mount]struct{}{}}
 }
 
 // Mount mounts the job directory for one rank, at an existing directory.

@@ -49,7 +49,7 @@ func (n *nameCache) storeResponse(request *jobfspb.Request, response *jobfspb.Re
 	if name == nil {
 		name = request.GetCreate().GetName()
 	}
-	if !response.HasNamespaceLease || attributes == nil || (!isLeased || attributes.Base != nil) && !dirformat.IsDirectory(attributes.Mode) {
+	if !response.HasNamespaceLease || attributes == nil || !isLeased && !dirformat.IsDirectory(attributes.Mode) {
 		return
 	}
 	n.isLeased = true
@@ -62,7 +62,7 @@ func (n *nameCache) storeEntry(key entryKey, attributes *jobfspb.Attributes) {
 		clear(n.fileKeys)
 		clear(n.expiries)
 	}
-	if attributes.Base != nil {
+	if attributes.Base != nil && dirformat.IsDirectory(attributes.Mode) {
 		n.expiries[key] = time.Now().Add(baseDirectoryLifetime)
 	}
 	if !dirformat.IsDirectory(attributes.Mode) {
@@ -77,7 +77,7 @@ func (n *nameCache) storeEntry(key entryKey, attributes *jobfspb.Attributes) {
 func (c *connection) lookUpNameLocked(directory uint64, name []byte) *jobfspb.Attributes {
 	key := entryKey{directory, string(name)}
 	attributes := c.leases.names.entries[key]
-	if attributes.GetBase() != nil && time.Now().After(c.leases.names.expiries[key]) {
+	if attributes.GetBase() != nil && dirformat.IsDirectory(attributes.Mode) && time.Now().After(c.leases.names.expiries[key]) {
 		return nil
 	}
 	if leased := c.leases.inodes[attributes.GetInode()]; leased != nil {

@@ -109,6 +109,9 @@ func buildInputTree(entries []*jobfspb.Entry, now int64) (*tree, map[string]*ino
 		nodes[string(entry.Path)].modificationTime, nodes[string(entry.Path)].groupID = entry.ModificationTime, entry.GroupId
 		if node := nodes[string(entry.Path)]; len(entry.BasePath) > 0 && (node.children != nil || dirformat.IsRegular(node.mode)) {
 			node.base, t.hasLiveBase = &baseState{reference: &jobfspb.BaseReference{Path: entry.BasePath}}, true
+			if node.children == nil {
+				node.links[0].isBase, node.links[0].isInput = true, false
+			}
 		}
 		if name, followed := string(entry.Path), string(entry.FollowedPath); followed != name && nodes[followed] == nodes[name] {
 			t.addFollower(nodes[path.Dir(name)].children.byName[path.Base(name)], entryKey{nodes[path.Dir(followed)].number, path.Base(followed)})

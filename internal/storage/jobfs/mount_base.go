@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
@@ -59,12 +60,24 @@ func (m *Mount) closeDirectFiles() {
 	}
 }
 
-// getLeasedAttributes returns nil for a file of a live base, whose lease says only that the job has not changed it.
-func (c *connection) getLeasedAttributes(inode uint64) *jobfspb.Attributes {
-	if attributes := c.getLease(inode).attributes; attributes.GetBase() == nil {
-		return attributes
+// confirmOnHost calls use if this host's file has the attributes of a lease, which says only that the job has not changed
+// the file, and otherwise askServer. It does not wait for the host's file system.
+func (m *Mount) confirmOnHost(leased *jobfspb.Attributes, use func(*jobfspb.Attributes), askServer func()) {
+	reader := m.client.config.Base
+	// A further hard link may be the one that the host has removed.
+	if reader == nil || leased.LinkCount != 1 && !dirformat.IsDirectory(leased.Mode) {
+		askServer()
+		return
 	}
-	return nil
+	go func() {
+		statuses, err := reader.Stat(m.ctx, string(leased.Base.Path))
+		if err == nil && statuses[0] != nil && isSameBaseFile(leased.Base, statuses[0]) && statuses[0].ChangeTime == leased.ChangeTime &&
+			statuses[0].ModificationTime == leased.ModificationTime && statuses[0].Mode == leased.Mode && (dirformat.IsDirectory(leased.Mode) || statuses[0].Size == leased.Size) {
+			use(leased)
+		} else {
+			askServer()
+		}
+	}()
 }
 
 // readFromBase answers read and releases its transfer slot. It may wait for the host's file system.

@@ -1,7 +1,6 @@
 package jobfs
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -59,12 +58,20 @@ func (m *Mount) forwardEntryRequest(request fusedev.Request, remote *jobfspb.Req
 
 // fetchAttributes calls use with the current attributes of inode, or answers request with an error.
 func (m *Mount) fetchAttributes(request fusedev.Request, inode uint64, use func(*jobfspb.Attributes)) {
-	if attributes := cmp.Or(m.restoreView.Load().getAttributes(inode), m.connection.getLeasedAttributes(inode)); attributes != nil {
-		use(attributes)
-		return
+	askServer := func() {
+		remote := &jobfspb.Request{Mount: m.id, Inode: inode, Operation: &jobfspb.Request_GetAttributes{GetAttributes: true}}
+		m.forwardRequest(request, remote, func(response *jobfspb.Response) { use(response.Inode.GetAttributes()) })
 	}
-	remote := &jobfspb.Request{Mount: m.id, Inode: inode, Operation: &jobfspb.Request_GetAttributes{GetAttributes: true}}
-	m.forwardRequest(request, remote, func(response *jobfspb.Response) { use(response.Inode.GetAttributes()) })
+	switch restored, leased := m.restoreView.Load().getAttributes(inode), m.connection.getLease(inode).attributes; {
+	case restored != nil:
+		use(restored)
+	case leased == nil:
+		askServer()
+	case leased.Base != nil:
+		m.confirmOnHost(leased, use, askServer)
+	default:
+		use(leased)
+	}
 }
 
 func (m *Mount) lookUpName(request fusedev.Request, message []byte) {
@@ -78,15 +85,22 @@ func (m *Mount) lookUpName(request fusedev.Request, message []byte) {
 		m.replyEntry(request, attributes)
 		return
 	}
+	fixedPath := m.client.fixedDirectories.findPath(request.NodeId, name)
+	reply := func(attributes *jobfspb.Attributes) { m.replyLookup(request, attributes, fixedPath) }
+	askServer := func() {
+		remote := m.newRequest(request)
+		remote.Operation = &jobfspb.Request_Lookup{Lookup: name}
+		m.forwardRequest(request, remote, func(response *jobfspb.Response) { reply(response.Inode.GetAttributes()) })
+	}
 	switch attributes, isKnown := m.connection.lookUpLeased(request.NodeId, name, m.isSuperuser()); {
+	case attributes.GetBase() != nil && !dirformat.IsDirectory(attributes.Mode):
+		m.confirmOnHost(attributes, reply, askServer)
 	case attributes != nil:
-		m.replyEntry(request, attributes)
+		reply(attributes)
 	case isKnown:
 		request.ReplyStatus(unix.ENOENT)
 	default:
-		remote := m.newRequest(request)
-		remote.Operation = &jobfspb.Request_Lookup{Lookup: name}
-		m.forwardEntryRequest(request, remote)
+		askServer()
 	}
 }
 

@@ -32,12 +32,14 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	if err := sparse.ReadMessage(ctx, image, manifestExtent, dirformat.Version, manifest); err != nil {
 		return fmt.Errorf("export job directory: %w", err)
 	}
-	current.detachBase(manifest)
+	notes := current.detachBase(manifest)
 	addedContents, warnings := additions.addToTree(current)
 	finder := findChanges(current, manifest, changeOptions{restoredInputs: restoredInputs, isOmitted: current.isCurrentFollower})
 	finder.changes.Warnings = append(finder.changes.Warnings, warnings...)
 	if additions.Publication != nil {
 		additions.Publication.selectEntries(current, finder)
+	} else {
+		finder.changes.Notes = notes
 	}
 	var files []savedFile
 	for _, entry := range finder.changes.ListFiles() {

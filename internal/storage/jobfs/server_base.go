@@ -111,10 +111,9 @@ func (s *Server) updateBaseAttributes(c *call, node *inode) error {
 // updateBaseEntry brings the entry name of directory up to date, unless it is the job's own.
 func (s *Server) updateBaseEntry(c *call, directory *inode, name string) error {
 	if entry := directory.children.byName[name]; entry != nil && !entry.isBase {
-		if entry.child.children == nil {
-			return s.updateBaseAttributes(c, entry.child) // It may be an uploaded reference.
-		}
 		return nil
+	} else if entry != nil && directory.base == nil {
+		return s.updateBaseAttributes(c, entry.child) // It is an uploaded reference.
 	}
 	if _, isReserved := parseReopenPath(name); directory.number == rootInode && (isReserved || name == dirformat.RootsDirectory) {
 		return nil
@@ -136,7 +135,7 @@ func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
 	if err != nil || result.isApplied {
 		return err
 	}
-	switch isReference := node.children == nil && len(node.links) > 0 && !node.links[0].isBase; {
+	switch isReference := node.children == nil && len(node.links) > 0 && node.getParent().base == nil; {
 	case node.canRepresent(result.status), isReference && !node.base.isOpen() && result.status != nil && dirformat.IsRegular(result.status.Mode):
 		s.tree.applyStatus(node, node.base.getPath(), result.status)
 	case node.children != nil && node.isBaseOnly():
@@ -220,7 +219,7 @@ func (s *Server) evictBaseLinks() {
 		return
 	}
 	for _, node := range s.tree.inodes {
-		if sharing := node.sharing; node.children != nil || len(node.links) != 1 || !node.links[0].isBase || node.base.isBusy ||
+		if sharing := node.sharing; node.children != nil || len(node.links) != 1 || !node.links[0].isBase || node.getParent().base == nil || node.base.isBusy ||
 			sharing != nil && len(sharing.opens)+len(sharing.inheritedRanks) > 0 {
 			continue
 		}

@@ -220,6 +220,7 @@ func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, rep
 	for ; len(nodes) > 0 && failure == nil; nodes = nodes[1:] {
 		node := nodes[0]
 		if node.base == nil {
+			nodes = append(nodes, s.tree.listUploadedBasesIn(node)...)
 			continue
 		}
 		var err error
@@ -255,6 +256,16 @@ func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, rep
 	return nil
 }
 
+// listUploadedBasesIn returns what the upload has given a base below node, which has none.
+func (t *tree) listUploadedBasesIn(node *inode) (nodes []*inode) {
+	for _, other := range t.nestedBases {
+		if other.base != nil && !other.isUnlinked() && node.children != nil && node.contains(other.getParent()) {
+			nodes = append(nodes, other)
+		}
+	}
+	return nodes
+}
+
 // saveOpenBaseFiles puts the contents of open files into the next snapshot, so that a restart survives their replacement on the host.
 func (s *Server) saveOpenBaseFiles() {
 	for node := range s.openBaseFiles {
@@ -265,6 +276,9 @@ func (s *Server) saveOpenBaseFiles() {
 		isMapped := false
 		for _, open := range node.getSharing().opens {
 			isMapped = isMapped || open.isMapped || open.hasCachedPages
+		}
+		if isMapped != node.live.GetIsMapped() {
+			node.updateLiveState(func(live *jobfspb.LiveState) { live.IsMapped = isMapped })
 		}
 		if node.live.GetIsSaved() || node.base.isBusy || node.size > maxSavedOpenBytes && !isMapped && !node.isUnlinked() {
 			continue
@@ -289,7 +303,8 @@ func (s *Server) saveOpenBaseFiles() {
 func (s *Server) reopenBaseFile(ctx context.Context, node *inode) error {
 	truePath := node.base.getPath()
 	opened, err := s.config.Base.Open(ctx, truePath)
-	if err == nil && isSameBaseFile(node.base.reference, opened.Status) {
+	needsSavedVersion := node.live.GetIsMapped() && node.live.GetIsSaved()
+	if err == nil && isSameBaseFile(node.base.reference, opened.Status) && (!needsSavedVersion || hasVersion(opened.Status, node.describeVersion())) {
 		node.base.file, s.openBaseFiles[node] = opened.File, struct{}{}
 		return nil
 	}

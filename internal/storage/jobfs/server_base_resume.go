@@ -44,7 +44,11 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 		}
 	}
 	for _, record := range saved.Inodes {
-		if node := s.tree.inodes[record.Attributes.Inode]; len(record.OpenRanks) > 0 && node.base != nil && dirformat.IsRegular(node.mode) {
+		node := s.tree.inodes[record.Attributes.Inode]
+		if node.base != nil && node.getParent().base == nil {
+			s.tree.nestedBases = append(s.tree.nestedBases, node)
+		}
+		if len(record.OpenRanks) > 0 && node.base != nil && dirformat.IsRegular(node.mode) {
 			if err := s.reopenBaseFile(ctx, node); err != nil {
 				return err
 			}

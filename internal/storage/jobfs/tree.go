@@ -96,6 +96,8 @@ type tree struct {
 	baseInputs  []*jobfspb.Entry
 	// baseHardLinks is indexed by jobfspb.LiveState.HardLinkKey.
 	baseHardLinks map[uint64]*inode
+	// nestedBases has the inodes that had a base when the server started, and whose directory had none.
+	nestedBases []*inode
 }
 
 // newTree returns a tree that holds only the root directory.

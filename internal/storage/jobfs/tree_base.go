@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
@@ -27,9 +26,9 @@ import (
 //
 // Invariants:
 //   - Everything below a base link is a base link.
-//   - A directory with a base has never been renamed, so its job path gives the paths of its entries in the base.
-//   - Only directories keep their base when they are imported. A file has one only with base links, as an uploaded
-//     reference, or without links.
+//   - A directory with a base has never been renamed, nor has one above it, so the job paths of its entries are those of the inputs.
+//   - Only directories keep their base when they are imported. A file has one only with base links, or without links.
+//   - A base link in a directory without a base is a file that the upload has left to the host.
 
 // baseState connects an inode to a file of a live base.
 type baseState struct {
@@ -277,11 +276,11 @@ func (t *tree) importFile(node *inode) {
 
 // beginEntryChange precedes the creation, removal or replacement of name in directory.
 func (t *tree) beginEntryChange(directory *inode, name string) {
-	if directory.base == nil {
+	entry := directory.children.byName[name]
+	if directory.base == nil && (entry == nil || !entry.isBase) {
 		return
 	}
-	t.importDirectory(directory)
-	if entry := directory.children.byName[name]; entry != nil {
+	if t.importDirectory(directory); entry != nil {
 		t.importLink(entry, entry.child.describeVersion())
 		if t.hideOwnVersions(directory, name, entry.child); entry.child.live.GetIsExclusive() { // It was a temporary file, not a lock.
 			entry.child.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = false })
@@ -307,66 +306,6 @@ func (n *inode) beginAppends() {
 func (n *inode) endAppends(start uint64, isResize bool) {
 	if n.live != nil && n.live.AppendOffset != nil && (isResize || start < *n.live.AppendOffset) {
 		n.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = nil })
-	}
-}
-
-// detachBase leaves only the job's own state in the tree, and adds the imported paths to manifest.
-func (t *tree) detachBase(manifest *jobfspb.InputManifest) {
-	if !t.hasLiveBase {
-		return
-	}
-	inputs := map[string]*jobfspb.Entry{}
-	for _, input := range slices.Concat(manifest.Entries, t.baseInputs) {
-		inputs[string(input.Path)] = input
-	}
-	isPrivate := findPrivatePaths(manifest.Entries)
-	manifest.Entries = []*jobfspb.Entry{inputs["."]}
-	for _, name := range slices.Sorted(maps.Keys(inputs)) {
-		if name != "." && !isPrivate(name) {
-			manifest.Entries = append(manifest.Entries, inputs[name])
-		}
-	}
-	var prune func(directory *inode, jobPath string)
-	prune = func(directory *inode, jobPath string) {
-		for _, entry := range slices.Collect(directory.children.iterateAfter(0)) {
-			if name := path.Join(jobPath, entry.name); entry.isBase || isPrivate(name) {
-				t.removeBaseLink(entry)
-			} else if entry.child.children != nil {
-				prune(entry.child, name)
-			}
-		}
-	}
-	prune(t.inodes[rootInode], ".")
-}
-
-// findPrivatePaths returns a function that selects the job paths that jobfspb.Entry.HasPrivateDotFiles keeps out of the output.
-func findPrivatePaths(uploads []*jobfspb.Entry) func(jobPath string) bool {
-	var prefixes, writtenPaths []string
-	for _, entry := range uploads {
-		if entry.HasPrivateDotFiles {
-			prefixes = append(prefixes, string(entry.Path)+"/.")
-		}
-		for _, written := range entry.WrittenPaths {
-			writtenPaths = append(writtenPaths, string(written))
-		}
-	}
-	return func(jobPath string) bool {
-		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(jobPath, prefix) }) &&
-			!slices.ContainsFunc(writtenPaths, func(written string) bool {
-				return pathname.IsWithin("/"+jobPath, "/"+written) || pathname.IsWithin("/"+written, "/"+jobPath)
-			})
-	}
-}
-
-// markCopiesChanged makes a successor inherit each file of a live base of which the job changed only attributes. It has no upload to apply them to.
-func (t *tree) markCopiesChanged(manifest *jobfspb.InputManifest) {
-	for _, input := range manifest.Entries {
-		if input.FirstChangeTime == 0 {
-			continue
-		}
-		if entry := t.findLink(string(input.Path)); entry != nil && dirformat.IsRegular(entry.child.mode) {
-			entry.child.version = max(entry.child.version, 1)
-		}
 	}
 }
 

@@ -76,6 +76,7 @@ func (s *Sandbox) refreshUntilExit() {
 	refreshedSandboxCount.Add(1)
 	defer refreshedSandboxCount.Add(-1)
 	hiddenPaths, directories := slices.Clone(v.config.HiddenPaths), directoryWatcher{}
+	var lostPaths []string
 	for rescanTime := time.Now(); ; {
 		// Common deadlines let one wake-up of the process serve all sandboxes.
 		interval := max(minRefreshInterval, time.Duration(refreshedSandboxCount.Load())*refreshSpacing)
@@ -89,9 +90,12 @@ func (s *Sandbox) refreshUntilExit() {
 		}
 		if time.Since(rescanTime) > rescanInterval {
 			hiddenPaths, rescanTime = s.hideNewPaths(hiddenPaths), time.Now()
-			if v.config.hasSubpaths() && findLostMount(&v.config, s.GetInitPID()) != "" {
-				s.FindLostMount() // The init gets no event when the host renames a mount point.
-			}
+			lostPaths = listLostMounts(&v.config, s.GetInitPID())
+		}
+		// The init gets no event when the host renames a mount point, or creates another at its path.
+		if slices.ContainsFunc(lostPaths, isPresentOnHost) {
+			s.FindLostMount()
+			lostPaths = nil
 		}
 		s.replaceStaleFiles(directories, hiddenPaths)
 	}

@@ -29,6 +29,8 @@ type Mount struct {
 	Writable       bool
 	// Subpath, if set, selects the path below Source that is mounted. It is resolved without symbolic links, because a job controls that tree.
 	Subpath string
+	// HasLiveBase means that the directory shows the host's files at Target, so the guest may find those.
+	HasLiveBase bool
 }
 
 // PathEntry is a symbolic link, or an empty directory if SymlinkTarget is empty.
@@ -60,6 +62,8 @@ type Config struct {
 	NamedPaths []string
 	// MountedPaths are like NamedPaths, but the guest must be able to reach them.
 	MountedPaths []string
+	// HostTrees are directories that the guest sees as the host has them, if it does, although a writable mount contains them.
+	HostTrees []string
 	// PathEntries are created in order, except where something exists or a writable mount provides the parent.
 	PathEntries []PathEntry
 	// IsRestored omits them from the temporary directories, whose contents a checkpoint has.
@@ -147,7 +151,7 @@ func (c *Config) validate() error {
 	if c.Address.IsValid() && !c.Address.Is4() {
 		return fmt.Errorf("address %s is not an IPv4 address", c.Address)
 	}
-	paths := slices.Concat(c.HiddenPaths, c.SecretPaths, c.NamedPaths, c.MountedPaths)
+	paths := slices.Concat(c.HiddenPaths, c.SecretPaths, c.NamedPaths, c.MountedPaths, c.HostTrees)
 	for _, entry := range c.PathEntries {
 		paths = append(paths, entry.Path)
 	}

@@ -132,7 +132,7 @@ func (e *ending) hasTerminatingProcess() bool {
 
 // buildReply returns the last message of the init.
 func (e *ending) buildReply() reply {
-	leftovers := Leftovers{Failure: readFailure(), LostMount: e.view.repairAndFindLostMount()}
+	leftovers := Leftovers{Failure: readFailure(), LostMount: e.view.repairAndFindLostMount(!e.hasSucceeded() && e.config.IsRestorable)}
 	if e.hasSucceeded() {
 		leftovers.Processes = listBackgroundProcesses(e.config.MainPID)
 	}

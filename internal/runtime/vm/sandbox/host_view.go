@@ -17,7 +17,7 @@ import (
 // kernelDirectories are the entries of the root directory that never come from the host.
 var kernelDirectories = []string{"/proc", "/sys", "/dev", generatedDirectory}
 
-// hostMount is a read-only mount of a host file in a temporary directory.
+// hostMount is a read-only mount of a host file in a temporary directory, or one of Config.HostTrees.
 type hostMount struct {
 	Path          string
 	Device, Inode uint64
@@ -40,11 +40,12 @@ type view struct {
 	covers map[string]string
 	// writableMounts identifies those of Config.listWritablePaths, which the host may move to other paths.
 	writableMounts map[mountSource]bool
-	// spareMounts maps the target of each writable mount of a file to a guest path that has the same file.
+	// spareMounts maps the target of each writable mount of a file or a live base to a guest path that has the same file.
 	spareMounts map[string]string
-	// replacedFile is the first of those targets at which the host had other contents than the guest, or none.
-	replacedFile string
-	// repairMu guards replacedFile.
+	isFileMount map[string]bool
+	// replacedPath is the first target at which the guest may have found other contents than its own, and missedPath the first that was lost at all.
+	replacedPath, missedPath string
+	// repairMu guards both.
 	repairMu sync.Mutex
 	// hideRequests has the paths of viewRequest.HiddenPaths that wait to be hidden.
 	hideRequests chan []string
@@ -65,7 +66,7 @@ func (v *view) addToReply(message *reply, attached *attachments) {
 // attachHostTrees is mounter.attach, and records the trees that belong in hostMounts.
 func (v *view) attachHostTrees(m *mounter, trees []tree) error {
 	for _, source := range trees {
-		if isWithinAny(source.target, m.temporaryDirectories) && !slices.Contains(m.writableTargets, source.target) {
+		if slices.Contains(v.config.HostTrees, source.target) || isWithinAny(source.target, m.temporaryDirectories) && !slices.Contains(m.writableTargets, source.target) {
 			hasSubmounts := len(source.hiddenPaths) > 0 || containsAny(source.target, slices.AppendSeq(v.config.listWritablePaths(), maps.Keys(m.covers)))
 			v.hostMounts = append(v.hostMounts, hostMount{Path: source.target, Device: source.device, Inode: source.inode, HasSubmounts: hasSubmounts})
 		}
@@ -133,6 +134,15 @@ func (s *sources) openNamedPaths() error {
 			return fmt.Errorf("%w the job: %w", ErrCannotExecute, err)
 		} else if err != nil {
 			return err
+		}
+	}
+	for _, path := range config.HostTrees {
+		isMounted := slices.Contains(config.MountedPaths, path)
+		// The mount point must have no link, and the guest finds what is missing here in the writable mount.
+		if resolved, err := filepath.EvalSymlinks(path); err == nil && resolved == path && isWithinAny(path, writableTargets) {
+			if cloned, err := s.openMount(Mount{Source: path, Target: path}, func(hidden hiddenPath) bool { return isMounted && hidden.isMountable }); err == nil {
+				s.mounts = append(s.mounts, cloned)
+			}
 		}
 	}
 	isOpened := map[string]bool{}

@@ -287,20 +287,37 @@ func TestHiddenPathsStayHiddenWhenTheHostChangesThem(t *testing.T) {
 	})
 }
 
-func TestLostMountIsReported(t *testing.T) {
+func TestLostMountIsReportedOnceTheHostHasAnotherDirectory(t *testing.T) {
 	runWithHostDirectory(t, func(host string) {
 		for _, script := range []string{"rmdir parent/run", "mv parent/run parent/other", "mv parent other"} {
 			runOnHost(t, host, "mkdir -p parent/run")
 			config := newConfig(0)
 			config.Mounts = []Mount{{Source: createFiles(t), Target: host + "/parent/run", Writable: true}}
 			guest := startShell(t, config)
-			before := guest.FindLostMount()
 			runOnHost(t, host, script)
+			before := guest.FindLostMount()
+			runOnHost(t, host, "mkdir -p parent/run")
 			after := guest.FindLostMount()
 			check(t, guest.input.Close())
 			if atExit := guest.GetLeftovers().LostMount; before != "" || after != host+"/parent/run" || atExit != after {
-				t.Errorf("the lost mount is %q before %q, %q after it and %q at the exit; expected none and then the job's", before, script, after, atExit)
+				t.Errorf("the lost mount is %q after %q, %q with a new directory and %q at the exit; expected none and then the job's", before, script, after, atExit)
 			}
+		}
+	})
+}
+
+func TestLiveBaseIsMountedAgain(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		runOnHost(t, host, "mkdir build")
+		config := newConfig(0)
+		config.Mounts = []Mount{{Source: createFiles(t, "root/job"), Subpath: "root", Target: host + "/build", Writable: true, HasLiveBase: true}}
+		guest := startShell(t, config)
+		for _, script := range []string{"rmdir build; mkdir build", "mv build previous; mkdir build"} {
+			runOnHost(t, host, script)
+			if path := guest.FindLostMount(); path != "" {
+				t.Errorf("the lost mount is %q after %q, expected none", path, script)
+			}
+			guest.expectOutput("touch /mnt/build/job && ls /mnt/build", "job")
 		}
 	})
 }

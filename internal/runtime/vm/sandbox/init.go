@@ -85,7 +85,7 @@ func runInit() error {
 				process.view.addToReply(&message, &attached)
 			}
 			if received.View != nil && received.View.RepairsMounts {
-				message.Leftovers.LostMount = process.view.repairAndFindLostMount()
+				message.Leftovers.LostMount = process.view.repairAndFindLostMount(false)
 				go runtime.GC() // The init has no automatic collection.
 			}
 			if err := process.sendReply(message, attached); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,11 +15,12 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
 
-// The kernel detaches a mount when the host removes or replaces the mount point, and moves it when the host
-// renames that or an ancestor. The guest then finds the host's version, so the mount counts as lost. The exception is
-// a file that the host replaces by one with the guest's contents, as the output of a job's predecessor does.
+// The kernel detaches a mount when the host removes or replaces the mount point, and moves it when the host renames that or an
+// ancestor. The guest keeps its open files and current directories, and finds the host's version by path, as a process of the host does.
+// That is harmless while the host has no directory there, and for a live base, which is mounted again. It also is for a file that the
+// host replaces by one with the guest's contents, as the output of a job's predecessor does. Otherwise the mount counts as lost.
 
-// spareDirectory has a second mount of each writable file. The guest may not enter it.
+// spareDirectory has a second mount of each writable file and live base. The guest may not enter it.
 const spareDirectory = generatedDirectory + "/spare"
 
 // maxComparisonCount bounds the comparisons of a file that the host keeps replacing.
@@ -26,8 +28,8 @@ const maxComparisonCount = 3
 
 // FindLostMount returns the path of a writable mount at which the guest may have found other contents than its own, or "".
 func (s *Sandbox) FindLostMount() string {
-	if !s.view.config.hasSubpaths() {
-		return findLostMount(&s.view.config, s.GetInitPID())
+	if !s.view.config.hasSubpaths() && len(listLostMounts(&s.view.config, s.GetInitPID())) == 0 {
+		return ""
 	}
 	received, _ := s.call(context.Background(), request{View: &viewRequest{RepairsMounts: true}}, nil) // It fails only after the exit.
 	return received.Leftovers.LostMount
@@ -37,58 +39,67 @@ func (c *Config) hasSubpaths() bool {
 	return slices.ContainsFunc(c.Mounts, func(mount Mount) bool { return mount.Subpath != "" })
 }
 
-// repairAndFindLostMount is Sandbox.FindLostMount in the init.
-func (v *view) repairAndFindLostMount() string {
+// repairAndFindLostMount is Sandbox.FindLostMount in the init. With includesHarmless, it returns any mount that has been missing, because a restart brings it back.
+func (v *view) repairAndFindLostMount(includesHarmless bool) string {
 	result := make(chan string)
 	go func() {
 		v.repairMu.Lock()
 		defer v.repairMu.Unlock()
-		path := findLostMount(v.config, os.Getpid())
-		if path != "" {
+		if len(listLostMounts(v.config, os.Getpid())) > 0 {
 			v.repairMounts()
-			path = findLostMount(v.config, os.Getpid())
 		}
-		result <- cmp.Or(v.replacedFile, path)
+		if includesHarmless {
+			result <- cmp.Or(v.replacedPath, v.missedPath)
+		} else {
+			result <- v.replacedPath
+		}
 	}()
 	return <-result
 }
 
-func findLostMount(config *Config, initPID int) string {
+func listLostMounts(config *Config, initPID int) []string {
 	mounts, err := procfs.ReadMounts(initPID)
 	if err != nil || len(mounts) == 0 { // The init has exited.
-		return ""
+		return nil
 	}
 	isMountPoint := map[string]bool{}
 	for _, mount := range mounts {
 		isMountPoint[mount.Path] = true
 	}
-	targets := config.listWritableTargets()
-	for _, path := range slices.Concat(config.ListTemporaryDirectories(), targets) {
-		// The job itself may move a mount point that lies in its own files.
-		if !isMountPoint[path] && !isWithinAny(filepath.Dir(path), targets) {
-			return path
-		}
-	}
-	return ""
+	return config.listMissingMounts(isMountPoint)
+}
+
+func (c *Config) listMissingMounts(isMountPoint map[string]bool) []string {
+	targets := c.listWritableTargets()
+	// The job itself may move a mount point that lies in its own files.
+	return slices.DeleteFunc(slices.Concat(c.ListTemporaryDirectories(), targets), func(path string) bool { return isMountPoint[path] || isWithinAny(filepath.Dir(path), targets) })
+}
+
+func isPresentOnHost(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // createSpareMounts sets spareMounts, and replaces each of those trees by a clone. It precedes their attachment,
 // after which the host can put its own file at a target.
 func (v *view) createSpareMounts(m *mounter, trees []tree) error {
-	v.spareMounts = map[string]string{}
+	v.spareMounts, v.isFileMount = map[string]string{}, map[string]bool{}
 	if err := m.createPath(spareDirectory, true); err != nil {
 		return err
 	}
-	isRoot := map[string]bool{}
+	isRoot, isRestorable := map[string]bool{}, map[string]bool{}
 	for _, mount := range v.config.Mounts {
-		isRoot[filepath.Clean(mount.Target)] = mount.Writable && mount.Subpath != ""
+		target := filepath.Clean(mount.Target)
+		isRoot[target] = mount.Writable && mount.Subpath != ""
+		// A clone of the spare would lack the mounts that the directory contains.
+		isRestorable[target] = mount.HasLiveBase && !containsAny(target, append([]string{v.config.WorkingDirectory}, v.config.HostTrees...))
 	}
 	for index, source := range trees {
-		if source.isDirectory || !isRoot[source.target] {
+		if !isRoot[source.target] || source.isDirectory && !isRestorable[source.target] {
 			continue
 		}
 		spare := tree{descriptor: source.descriptor, target: spareDirectory + "/" + strconv.Itoa(index)}
-		if err := errors.Join(createEntry(spare.target, false), moveTree(spare), unix.Close(spare.descriptor)); err != nil {
+		if err := errors.Join(createEntry(spare.target, source.isDirectory), moveTree(spare), unix.Close(spare.descriptor)); err != nil {
 			return err
 		}
 		cloned, err := cloneTree(spare.target, source.target, writableAttributes)
@@ -96,11 +107,12 @@ func (v *view) createSpareMounts(m *mounter, trees []tree) error {
 			return err
 		}
 		v.spareMounts[source.target], trees[index].descriptor = spare.target, cloned.descriptor
+		v.isFileMount[source.target] = !source.isDirectory
 	}
 	return os.Chmod(spareDirectory, 0)
 }
 
-// listStableWritablePaths is Config.listWritablePaths with the spare mount of each file, which the host cannot detach.
+// listStableWritablePaths is Config.listWritablePaths with the spare mount of each that has one, which the host cannot detach.
 func (v *view) listStableWritablePaths() (paths []string) {
 	for _, path := range v.config.listWritablePaths() {
 		paths = append(paths, cmp.Or(v.spareMounts[path], path))
@@ -108,15 +120,21 @@ func (v *view) listStableWritablePaths() (paths []string) {
 	return paths
 }
 
-// restoreFileMounts mounts each lost file again, if the host has one at its path, and sets replacedFile.
-func (v *view) restoreFileMounts(isMountPoint map[string]bool) {
+// restoreMounts mounts each missing file and live base again, if the host has one at its path. It sets replacedPath and missedPath.
+func (v *view) restoreMounts(isMountPoint map[string]bool) {
+	for _, path := range v.config.listMissingMounts(isMountPoint) {
+		// The comparison is first, because the guest may change its file as soon as that is mounted.
+		switch spare := v.spareMounts[path]; {
+		case v.replacedPath != "":
+		case v.isFileMount[path] && !hasGuestContents(path, spare), slices.Contains(v.config.ListTemporaryDirectories(), path), spare == "" && isPresentOnHost(path):
+			v.replacedPath = path
+		case !v.isFileMount[path]:
+			v.missedPath = cmp.Or(v.missedPath, path)
+		}
+	}
 	for target, spare := range v.spareMounts {
 		if isMountPoint[target] {
 			continue
-		}
-		// The comparison is first, because the guest may change its file as soon as that is mounted.
-		if v.replacedFile == "" && !isWithinAny(filepath.Dir(target), v.config.listWritableTargets()) && !hasGuestContents(target, spare) {
-			v.replacedFile = target
 		}
 		if descriptor, _, err := openWithoutSymlinks(unix.AT_FDCWD, target, 0); err == nil {
 			unix.Close(descriptor)

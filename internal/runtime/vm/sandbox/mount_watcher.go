@@ -40,7 +40,7 @@ func (v *view) startWatching() error {
 		}
 	}
 	v.repairListedMounts(mounts)
-	v.replacedFile = "" // No guest has run yet.
+	v.replacedPath, v.missedPath = "", "" // No guest has run yet.
 	go func() {
 		for {
 			if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, -1); count > 0 {
@@ -78,7 +78,7 @@ func (v *view) repairListedMounts(mounts []procfs.Mount) {
 			_ = unix.MountSetattr(unix.AT_FDCWD, mount.Path, unix.AT_NO_AUTOMOUNT|unix.AT_SYMLINK_NOFOLLOW, &unix.MountAttr{Attr_set: readOnlyAttributes})
 		}
 	}
-	v.restoreFileMounts(isMountPoint)
+	v.restoreMounts(isMountPoint)
 	for path, source := range v.covers {
 		if !isMountPoint[path] && v.isHostFile(path) {
 			coverPath(source, path, readOnlyAttributes)

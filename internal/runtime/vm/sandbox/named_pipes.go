@@ -13,8 +13,8 @@ const maxSearchedEntryCount = 4096
 
 // findNamedPipes searches directories breadth-first, without entering mounts. Landlock cannot protect
 // the pipes of a mount below a writable directory, because that directory's rule applies to them.
-func findNamedPipes(directories, writableTargets []string) (pipes []string) {
-	directories = slices.DeleteFunc(slices.Clone(directories), func(path string) bool { return isWithinAny(path, writableTargets) })
+func findNamedPipes(directories, writableTargets, hostTrees []string) (pipes []string) {
+	directories = slices.DeleteFunc(slices.Clone(directories), func(path string) bool { return isWithinAny(path, writableTargets) && !slices.Contains(hostTrees, path) })
 	roots := map[string]string{}
 	for _, directory := range directories {
 		roots[directory] = directory

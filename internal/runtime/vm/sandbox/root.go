@@ -63,7 +63,9 @@ func buildRoot(opened *sources) (*view, error) {
 		func() error { return m.createPath(filepath.Clean(cmp.Or(config.WorkingDirectory, "/")), true) },
 		func() error { return createPathEntries(m, opened.temporarySymlinks, false) },
 		func() error { return createPathEntries(m, config.PathEntries, config.IsRestored) },
-		func() error { return m.hide(findNamedPipes(listHostPaths(built.hostMounts), m.writableTargets)...) },
+		func() error {
+			return m.hide(findNamedPipes(listHostPaths(built.hostMounts), m.writableTargets, config.HostTrees)...)
+		},
 		m.seal,
 		func() error { return setFileCapabilities(1 << unix.CAP_DAC_READ_SEARCH) },
 	} {

@@ -390,7 +390,9 @@ type LiveState struct {
 	UsesSlot bool `protobuf:"varint,5,opt,name=uses_slot,json=usesSlot,proto3" json:"uses_slot,omitempty"`
 	IsSaved  bool `protobuf:"varint,6,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`
 	// The job created the inode in a live base with O_EXCL.
-	IsExclusive   bool `protobuf:"varint,7,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	IsExclusive bool `protobuf:"varint,7,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	// With is_saved: a rank has the file mapped, so a restart needs exactly that version.
+	IsMapped      bool `protobuf:"varint,8,opt,name=is_mapped,json=isMapped,proto3" json:"is_mapped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +472,13 @@ func (x *LiveState) GetIsSaved() bool {
 func (x *LiveState) GetIsExclusive() bool {
 	if x != nil {
 		return x.IsExclusive
+	}
+	return false
+}
+
+func (x *LiveState) GetIsMapped() bool {
+	if x != nil {
+		return x.IsMapped
 	}
 	return false
 }
@@ -1746,7 +1755,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\town_times\x18\x03 \x01(\v2\x15.gang.jobfs.TimeRangeR\bownTimes\"5\n" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x10R\x04last\"\xb2\x02\n" +
+	"\x04last\x18\x02 \x01(\x10R\x04last\"\xcf\x02\n" +
 	"\tLiveState\x122\n" +
 	"\twhiteouts\x18\x01 \x03(\v2\x14.gang.jobfs.WhiteoutR\twhiteouts\x126\n" +
 	"\vsaved_times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\n" +
@@ -1755,7 +1764,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\rhard_link_key\x18\x04 \x01(\x06R\vhardLinkKey\x12\x1b\n" +
 	"\tuses_slot\x18\x05 \x01(\bR\busesSlot\x12\x19\n" +
 	"\bis_saved\x18\x06 \x01(\bR\aisSaved\x12!\n" +
-	"\fis_exclusive\x18\a \x01(\bR\visExclusiveB\x10\n" +
+	"\fis_exclusive\x18\a \x01(\bR\visExclusive\x12\x1b\n" +
+	"\tis_mapped\x18\b \x01(\bR\bisMappedB\x10\n" +
 	"\x0e_append_offset\"\xd9\x01\n" +
 	"\n" +
 	"CloseState\x12\x1a\n" +

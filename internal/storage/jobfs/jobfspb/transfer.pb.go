@@ -38,6 +38,7 @@ type Record struct {
 	//	*Record_EndOfFile
 	//	*Record_EndOfStream
 	//	*Record_NewerVersion
+	//	*Record_Note
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// With end_of_file, in an input stream: Entry.content_digest.
 	ContentDigest []byte `protobuf:"bytes,10,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
@@ -172,6 +173,15 @@ func (x *Record) GetNewerVersion() *Entry {
 	return nil
 }
 
+func (x *Record) GetNote() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Note); ok {
+			return x.Note
+		}
+	}
+	return ""
+}
+
 func (x *Record) GetContentDigest() []byte {
 	if x != nil {
 		return x.ContentDigest
@@ -227,6 +237,11 @@ type Record_NewerVersion struct {
 	NewerVersion *Entry `protobuf:"bytes,11,opt,name=newer_version,json=newerVersion,proto3,oneof"`
 }
 
+type Record_Note struct {
+	// A warning that leaves the output complete.
+	Note string `protobuf:"bytes,30,opt,name=note,proto3,oneof"`
+}
+
 func (*Record_Header_) isRecord_Kind() {}
 
 func (*Record_Entry) isRecord_Kind() {}
@@ -246,6 +261,8 @@ func (*Record_EndOfFile) isRecord_Kind() {}
 func (*Record_EndOfStream) isRecord_Kind() {}
 
 func (*Record_NewerVersion) isRecord_Kind() {}
+
+func (*Record_Note) isRecord_Kind() {}
 
 // OutputRecord is what an output directory stores of the transfers of a job that may continue, so that a
 // later transfer can undo them. It is written before the changes that it describes.
@@ -545,7 +562,7 @@ var File_internal_storage_jobfs_jobfspb_transfer_proto protoreflect.FileDescript
 const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"-internal/storage/jobfs/jobfspb/transfer.proto\x12\n" +
-	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xd4\x06\n" +
+	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xea\x06\n" +
 	"\x06Record\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.gang.jobfs.Record.HeaderH\x00R\x06header\x12)\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.gang.jobfs.EntryH\x00R\x05entry\x12-\n" +
@@ -557,7 +574,8 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"dataOffset\x12 \n" +
 	"\vend_of_file\x18\b \x01(\bH\x00R\tendOfFile\x12$\n" +
 	"\rend_of_stream\x18\t \x01(\bH\x00R\vendOfStream\x128\n" +
-	"\rnewer_version\x18\v \x01(\v2\x11.gang.jobfs.EntryH\x00R\fnewerVersion\x12%\n" +
+	"\rnewer_version\x18\v \x01(\v2\x11.gang.jobfs.EntryH\x00R\fnewerVersion\x12\x14\n" +
+	"\x04note\x18\x1e \x01(\tH\x00R\x04note\x12%\n" +
 	"\x0econtent_digest\x18\n" +
 	" \x01(\fR\rcontentDigest\x1a\xcb\x01\n" +
 	"\x06Header\x12%\n" +
@@ -644,6 +662,7 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_init() {
 		(*Record_EndOfFile)(nil),
 		(*Record_EndOfStream)(nil),
 		(*Record_NewerVersion)(nil),
+		(*Record_Note)(nil),
 	}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3].OneofWrappers = []any{}

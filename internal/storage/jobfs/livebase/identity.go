@@ -25,33 +25,45 @@ var localFileSystems = map[int64]bool{
 	unix.OVERLAYFS_SUPER_MAGIC: true, 0x2fc12fc1: true, // ZFS
 }
 
-// IdentifyDirectory returns a text that is the same exactly on the machines that share directory. A local file system is shared
-// only within one boot of one machine: a cloned disk has the same inode numbers and times. isDeclaredShared is the operator's word that
-// a file system of an unknown type is not local.
-func IdentifyDirectory(directory string, isDeclaredShared bool) (string, error) {
+// Identity describes a directory as one thread finds it.
+type Identity struct {
+	// Text is the same exactly on the machines that share the directory. A local file system is shared only within one boot of one
+	// machine, because a cloned disk has the same inode numbers and times.
+	Text string
+	// Access has the thread's R_OK, W_OK and X_OK bits.
+	Access uint32
+}
+
+// IdentifyDirectory follows no symbolic link. isDeclaredShared is the operator's word that a file system of an unknown type is not local.
+func IdentifyDirectory(directory string, isDeclaredShared bool) (identity Identity, err error) {
 	descriptor, err := unix.Openat2(unix.AT_FDCWD, directory, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
 	if err != nil {
-		return "", err
+		return identity, err
 	}
 	defer unix.Close(descriptor)
 	var status unix.Statx_t
 	var fileSystem unix.Statfs_t
-	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_INO, &status); err != nil {
-		return "", err
+	if err := errors.Join(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_INO, &status), unix.Fstatfs(descriptor, &fileSystem)); err != nil {
+		return identity, err
 	}
-	if err := unix.Fstatfs(descriptor, &fileSystem); err != nil {
-		return "", err
+	for _, access := range []uint32{unix.R_OK, unix.W_OK, unix.X_OK} {
+		if checkAccess(descriptor, access) == nil {
+			identity.Access |= access
+		}
 	}
 	if kind, isNetwork := networkFileSystems[fileSystem.Type]; isNetwork || isDeclaredShared && !localFileSystems[fileSystem.Type] {
-		return fmt.Sprint(kind, " ", status.Ino), nil
+		identity.Text = fmt.Sprint(kind, " ", status.Ino)
+		return identity, nil
 	}
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return fmt.Sprint(strings.TrimSpace(string(bootID)), " ", status.Dev_major, ":", status.Dev_minor, " ", status.Ino), err
+	name, nameErr := NameFileSystem(directory) // A container may have another, which each start of the job would refuse.
+	identity.Text = fmt.Sprint(strings.TrimSpace(string(bootID)), " ", name, " ", status.Dev_major, ":", status.Dev_minor, " ", status.Ino)
+	return identity, errors.Join(err, nameErr)
 }
 
 // IdentifyDirectory is the function of that name, with the owner's permissions.
-func (r *Reader) IdentifyDirectory(ctx context.Context, directory string, isDeclaredShared bool) (string, error) {
-	return runAsOwner(ctx, r.threads, func() (string, error) { return IdentifyDirectory(directory, isDeclaredShared) }, nil)
+func (r *Reader) IdentifyDirectory(ctx context.Context, directory string, isDeclaredShared bool) (Identity, error) {
+	return runAsOwner(ctx, r.threads, func() (Identity, error) { return IdentifyDirectory(directory, isDeclaredShared) }, nil)
 }
 
 // NameFileSystem returns a text that outlasts a reboot, and differs on a host that lacks the file system of directory. A directory that does not

@@ -30,6 +30,9 @@ type Config struct {
 	ListGroups func() []uint32
 	// IsHidden, if set, selects the paths that do not exist for the job.
 	IsHidden func(truePath string) bool
+	// IsForeignPipe, if set, selects the named pipes that are for programs of the host. Each appears as a file that the job cannot
+	// open. Any other is a new pipe, at which a writer would wait forever.
+	IsForeignPipe func(truePath string) bool
 }
 
 // Status describes a directory, regular file, symbolic link or named pipe.
@@ -47,6 +50,8 @@ type Status struct {
 type Reader struct {
 	config  Config
 	threads *threadPool
+	// fileOwnerID is the user ID that the owner's files have here.
+	fileOwnerID uint32
 
 	mu sync.Mutex
 	// heldDirectory is the result of HoldDirectory for heldPath, or nil.
@@ -58,7 +63,11 @@ type Reader struct {
 
 // NewReader returns a reader that needs no closing unless it holds a directory.
 func NewReader(config Config) *Reader {
-	return &Reader{config: config, threads: newThreadPool(config), isKernelDevice: map[[3]uint64]bool{}}
+	fileOwnerID := config.UID
+	if HasOneIdentity() {
+		fileOwnerID = uint32(os.Geteuid())
+	}
+	return &Reader{config: config, fileOwnerID: fileOwnerID, threads: newThreadPool(config), isKernelDevice: map[[3]uint64]bool{}}
 }
 
 // HoldDirectory makes the paths in directory follow it through later renames, as a process's current directory does.
@@ -213,7 +222,11 @@ func (r *Reader) statPath(truePath string) (*Status, error) {
 		return nil, ignoreAbsence(err)
 	}
 	defer unix.Close(descriptor)
-	return r.describeFile(descriptor)
+	status, err := r.describeFile(descriptor)
+	if status != nil && dirformat.IsPipe(status.Mode) && r.config.IsForeignPipe != nil && r.config.IsForeignPipe(truePath) {
+		status.Mode = unix.S_IFREG | dirformat.ModeUnreadable
+	}
+	return status, err
 }
 
 // describeFile returns nil for a socket, a device and a file of the kernel.
@@ -241,7 +254,7 @@ func (r *Reader) describeFile(descriptor int) (*Status, error) {
 		}
 		status.SymlinkTarget = append([]byte(nil), buffer[:length]...)
 	case unix.S_IFREG, unix.S_IFDIR:
-		status.Mode |= findRestrictions(descriptor, status.Mode, found.Uid == r.config.UID)
+		status.Mode |= findRestrictions(descriptor, status.Mode, found.Uid == r.fileOwnerID)
 	case unix.S_IFIFO:
 	default:
 		return nil, nil
@@ -271,19 +284,20 @@ func (r *Reader) isKernelFile(descriptor int, found *unix.Statx_t) (bool, error)
 	return r.isKernelDevice[key], nil
 }
 
+func checkAccess(descriptor int, access uint32) error {
+	return unix.Faccessat2(descriptor, "", access, unix.AT_EMPTY_PATH|unix.AT_EACCESS)
+}
+
 // findRestrictions returns the bits of dirformat.ModeRestrictions. An owner can change the mode, so only the mount restricts one.
 func findRestrictions(descriptor int, mode uint32, isOwner bool) uint32 {
-	checkAccess := func(access uint32) error {
-		return unix.Faccessat2(descriptor, "", access, unix.AT_EMPTY_PATH|unix.AT_EACCESS)
-	}
 	readAccess := uint32(unix.R_OK)
 	if dirformat.IsDirectory(mode) {
 		readAccess = unix.X_OK // Reader.List checks the other permission.
 	}
-	if !isOwner && errors.Is(checkAccess(readAccess), unix.EACCES) {
+	if !isOwner && errors.Is(checkAccess(descriptor, readAccess), unix.EACCES) {
 		return dirformat.ModeUnreadable
 	}
-	if err := checkAccess(unix.W_OK); errors.Is(err, unix.EROFS) || errors.Is(err, unix.EPERM) || errors.Is(err, unix.EACCES) && !isOwner {
+	if err := checkAccess(descriptor, unix.W_OK); errors.Is(err, unix.EROFS) || errors.Is(err, unix.EPERM) || errors.Is(err, unix.EACCES) && !isOwner {
 		return dirformat.ModeUnwritable
 	}
 	return 0

@@ -98,13 +98,21 @@ func (p *threadPool) runTasks(task func(error)) {
 	}
 }
 
-// assumeCredentials changes the calling thread alone. In a user namespace with one ID, every job has the agent's.
+var readGroupRanges = sync.OnceValues(idmap.ReadGroupRanges)
+
+// HasOneIdentity reports whether every job has this process's credentials, as in a user namespace with one ID.
+func HasOneIdentity() bool {
+	ranges, _ := readGroupRanges() // assumeCredentials reports the error.
+	return len(ranges) == 1 && ranges[0].Count == 1 || os.Geteuid() != 0
+}
+
+// assumeCredentials changes the calling thread alone.
 func (p *threadPool) assumeCredentials() error {
-	ranges, err := idmap.ReadGroupRanges()
+	ranges, err := readGroupRanges()
 	if err != nil {
 		return err
 	}
-	if hasOneID := len(ranges) == 1 && ranges[0].Count == 1; !hasOneID && os.Geteuid() == 0 {
+	if !HasOneIdentity() {
 		var groups []int
 		for _, group := range p.listGroups() {
 			if ranges.Contains(group) {

@@ -186,6 +186,9 @@ func (a *applier) applyStream() error {
 	for _, warning := range a.changes.Warnings {
 		a.addWarning(warning)
 	}
+	for _, note := range a.changes.Notes {
+		a.appendWarning(note)
+	}
 	a.relocateLinks()
 	if err := a.attachRoots(); err != nil {
 		return err

@@ -39,6 +39,11 @@ type PackOptions struct {
 	IsOutputDirectory bool
 	// HasLiveWorkingDirectory is Root.HasLiveBase for the directory.
 	HasLiveWorkingDirectory bool
+	// LivePaths are directories and regular files in the directory that get a live base instead of an upload. They have no symbolic links.
+	LivePaths []string
+	// HomeDirectory has no symbolic links. In a live base, its dot files are no output, except at WrittenPaths. Both come from FindRoots.
+	HomeDirectory string
+	WrittenPaths  []string
 	// Stdin, if set, is stored beside the directory, for ReadStdin.
 	Stdin *io.SectionReader
 	// SharedInputs are left out, and named by their positions in this list.
@@ -74,7 +79,7 @@ func PackInput(ctx context.Context, directory string, w io.Writer, options PackO
 		if entry == contents.Stdin {
 			return readSparseFile(options.Stdin, entry.Size, buffer, sendData)
 		}
-		if entry.Mode&dirformat.ModeUnreadable != 0 {
+		if entry.Mode&dirformat.ModeUnreadable != 0 || len(entry.BasePath) > 0 {
 			return nil
 		}
 		return scanner.readCurrentVersion(entry, buffer, sendData)

@@ -50,13 +50,15 @@ func (i includedPaths) addPath(truePath string) {
 
 // inputScanner lists an input directory and its roots. A source path is absolute and has no symbolic links.
 type inputScanner struct {
-	ctx               context.Context
-	root              string
-	excludedPaths     []string
-	outputOnlyPaths   []string
-	included          includedPaths
-	relocation        Relocation
-	isOutputDirectory bool
+	ctx                     context.Context
+	root                    string
+	excludedPaths           []string
+	outputOnlyPaths         []string
+	included                includedPaths
+	relocation              Relocation
+	isOutputDirectory       bool
+	homeDirectory           string
+	writtenPaths, livePaths []string
 
 	entries     []*jobfspb.Entry
 	sourcePaths map[*jobfspb.Entry]string
@@ -111,6 +113,7 @@ func scanInput(ctx context.Context, directory string, options PackOptions) (*inp
 		ctx: ctx, root: root, isOutputDirectory: options.IsOutputDirectory, excludedPaths: resolvePaths(options.Exclude), outputOnlyPaths: resolvePaths(options.OutputOnly),
 		included: newIncludedPaths(options.IncludedPaths), relocation: Relocation{From: root, To: path.Clean(cmp.Or(options.WorkingDirectory, root))},
 	}).newEmptyScanner()
+	s.homeDirectory, s.writtenPaths, s.livePaths = options.HomeDirectory, options.WrittenPaths, options.LivePaths
 	if options.HasLiveWorkingDirectory {
 		err = s.scanLiveDirectory(".", root, info)
 	} else {
@@ -192,6 +195,9 @@ func describeInput(jobPath string, info fs.FileInfo) *jobfspb.Entry {
 
 // scanPath lists only the included paths in a directory that isOutputOnly.
 func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo, isOutputOnly bool) error {
+	if slices.Contains(s.livePaths, sourcePath) && (info.IsDir() || info.Mode().IsRegular()) {
+		return s.scanLiveDirectory(jobPath, sourcePath, info)
+	}
 	status, entry := info.Sys().(*syscall.Stat_t), describeInput(jobPath, info)
 	if dirformat.IsOutside(jobPath) && (info.IsDir() || info.Mode().IsRegular()) {
 		if entry.Mode |= s.findRestrictions(sourcePath, info); entry.Mode&dirformat.ModeUnreadable != 0 {

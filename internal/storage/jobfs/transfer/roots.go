@@ -55,6 +55,8 @@ type RootRequest struct {
 	IsShared func(directory string) bool
 	// SharedPaths become roots if they are shared. They are not searched for links.
 	SharedPaths []string
+	// NamedPaths and PythonPaths are where the job's environment looks for programs and libraries, and for Python's packages.
+	NamedPaths, PythonPaths []string
 }
 
 // Layout is the result of FindRoots.
@@ -67,6 +69,12 @@ type Layout struct {
 	IncludedPaths []string
 	// ReadOnlyPaths has the link targets, sorted, that the submitter may write, and that are no roots because of a mount.
 	ReadOnlyPaths []string
+	// HomeDirectory is that of the request, without symbolic links.
+	HomeDirectory string
+	// WrittenPaths are the link targets and requested paths in the home directory and the shared paths.
+	WrittenPaths []string
+	// HostTrees are the directories there that the job only reads, directly from its host.
+	HostTrees []string
 	// FileSystems numbers the mounts that hold the roots, by root. That of the input directory is 0.
 	FileSystems map[string]uint32
 	// PathEntries has the links outside the roots by way of which a root is reached, with their targets, and
@@ -85,17 +93,16 @@ func FindRoots(ctx context.Context, directory string, request RootRequest, optio
 	f := &rootFinder{
 		input: input, mountedPaths: request.MountedPaths, privateDirectories: resolvePaths(request.PrivateDirectories), pendingLinks: input.linkPaths,
 		roots: map[string]*foundRoot{}, pathEntries: map[string]string{}, isRejected: map[string]bool{}, isReadOnly: map[string]bool{},
-		outputPaths: input.outputOnlyPaths, isShared: request.IsShared, isSearched: map[string]bool{},
+		outputPaths: input.outputOnlyPaths, isShared: request.IsShared, isSearched: map[string]bool{}, isRequested: map[string]bool{},
 	}
 	for _, home := range resolvePaths([]string{request.HomeDirectory}) {
 		if request.HomeDirectory != "" {
 			f.homeDirectory = home
 		}
 	}
-	for _, directory := range resolvePaths(request.SharedPaths) {
-		if root, isLive := f.selectLiveRoot(Root{Path: directory}); isLive && !f.isCovered(directory) {
-			f.addLiveRoot(root)
-		}
+	f.addImplicitRoots(request.SharedPaths, options.HasLiveWorkingDirectory)
+	for _, name := range options.LivePaths {
+		f.searchLinks(name)
 	}
 	if options.HasLiveWorkingDirectory {
 		f.searchLinks(input.root)
@@ -130,7 +137,10 @@ func FindRoots(ctx context.Context, directory string, request RootRequest, optio
 			continue
 		}
 		if len(f.roots) <= dirformat.MaxRootCount {
-			return f.buildLayout(), ctx.Err()
+			layout := f.buildLayout()
+			layout.HomeDirectory, layout.WrittenPaths = f.homeDirectory, f.listWrittenPaths()
+			layout.HostTrees = f.listHostTrees(slices.Concat(request.UsedPaths, request.NamedPaths), request.PythonPaths)
+			return layout, ctx.Err()
 		}
 		if !f.mergeFileRoots() {
 			return Layout{}, fmt.Errorf("%w: its links lead to %d directories, above the limit of %d", ErrInputTooLarge, len(f.roots), dirformat.MaxRootCount)
@@ -159,6 +169,10 @@ type rootFinder struct {
 	outputPaths, dependencyOutputs []string
 	homeDirectory                  string
 	isShared                       func(directory string) bool
+	// implicitPaths are the home directory and the shared paths, as far as they have a live base.
+	implicitPaths []string
+	// isRequested has the link targets and written paths in live bases.
+	isRequested map[string]bool
 	// isSearched has the directories of live bases that searchLinks has read.
 	isSearched         map[string]bool
 	searchedEntryCount int
@@ -222,6 +236,7 @@ func (f *rootFinder) addWrittenPath(name string) error {
 	case f.input.isExcluded(target):
 		return errors.New("it holds the cluster's keys and is hidden from jobs")
 	default:
+		defer f.recordRequest(target)
 		return cmp.Or(pathname.CheckMountable(target), f.addRoot(Root{Path: target, IsFile: !info.IsDir()}))
 	}
 }
@@ -238,7 +253,11 @@ func (f *rootFinder) followLinks() error {
 		link := f.pendingLinks[0]
 		f.pendingLinks = f.pendingLinks[1:]
 		target := f.resolveTarget(link)
-		if target == "" || isSystemPath(target) || f.isCovered(target) || f.input.isExcluded(target) {
+		if target == "" || isSystemPath(target) || f.input.isExcluded(target) {
+			continue
+		}
+		if f.isCovered(target) {
+			f.recordRequest(target)
 			continue
 		}
 		switch info, err := os.Lstat(target); {
@@ -251,6 +270,7 @@ func (f *rootFinder) followLinks() error {
 			if err := f.addLinkTarget(Root{Path: target, IsFile: !info.IsDir()}); err != nil {
 				return fmt.Errorf("follow the symbolic link %s to %s: %w", link, target, err)
 			}
+			f.recordRequest(target)
 		}
 	}
 	return nil
@@ -264,6 +284,7 @@ func (f *rootFinder) addOptionalDirectory(directory string) {
 	if !f.isRejected[directory] && f.addRoot(Root{Path: directory}) != nil {
 		f.isRejected[directory] = true
 	}
+	f.recordRequest(directory)
 }
 
 func (f *rootFinder) addRoot(root Root) error {
@@ -271,9 +292,7 @@ func (f *rootFinder) addRoot(root Root) error {
 		return nil
 	}
 	if live, isLive := f.selectLiveRoot(root); isLive {
-		if f.addLiveRoot(live); !root.IsFile {
-			f.searchLinks(live.Path)
-		}
+		f.addLiveRoot(live)
 		return nil
 	}
 	for _, private := range append(slices.Clip(f.privateDirectories), f.homeDirectory) {

@@ -1,11 +1,13 @@
 package transfer
 
 import (
+	"cmp"
 	"io/fs"
 	"maps"
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -20,11 +22,57 @@ const maxSearchedEntryCount = 50_000
 // selectLiveRoot returns the root with a live base that can stand for root. That of a file is its directory, so that either side can replace it.
 func (f *rootFinder) selectLiveRoot(root Root) (Root, bool) {
 	directory := root.GetDirectory()
-	if f.isShared == nil || isSystemPath(directory) || pathname.CheckMountable(directory) != nil || len(listPathsWithin(f.privateDirectories, directory)) > 0 ||
-		f.homeDirectory != "" && pathname.IsWithin(f.homeDirectory, directory) {
+	if f.isShared == nil || isSystemPath(directory) || pathname.CheckMountable(directory) != nil || len(listPathsWithin(f.privateDirectories, directory)) > 0 {
 		return root, false
 	}
 	return Root{Path: directory, HasLiveBase: true}, f.isShared(directory)
+}
+
+// addImplicitRoots adds those that every job has, if the hosts share them.
+func (f *rootFinder) addImplicitRoots(sharedPaths []string, isInputLive bool) {
+	directories := resolvePaths(sharedPaths)
+	// A job needs a home directory that it can write, and otherwise gets a private one.
+	if home := f.homeDirectory; home != "" && !f.isMounted(home) && !f.input.isExcluded(home) && unix.Access(home, unix.W_OK|unix.X_OK) == nil {
+		directories = append(directories, home)
+	}
+	for _, directory := range directories {
+		if root, isLive := f.selectLiveRoot(Root{Path: directory}); isLive && (!pathname.IsWithin(directory, f.input.root) || directory == f.input.root && isInputLive) {
+			if f.implicitPaths = append(f.implicitPaths, directory); !f.isCovered(directory) {
+				f.addLiveRoot(root)
+			}
+		}
+	}
+}
+
+// recordRequest follows a link to truePath, or a request to write it, once a root has it.
+func (f *rootFinder) recordRequest(truePath string) {
+	if root := f.findRoot(truePath); root != nil && root.HasLiveBase && !f.isRequested[truePath] && !slices.Contains(f.implicitPaths, truePath) {
+		f.isRequested[truePath] = true
+		f.searchLinks(truePath)
+	}
+}
+
+// findRoot returns nil if no root has truePath, or the input directory does.
+func (f *rootFinder) findRoot(truePath string) *foundRoot {
+	for ; truePath != f.input.root && truePath != "/"; truePath = path.Dir(truePath) {
+		if root := f.roots[truePath]; root != nil {
+			return root
+		}
+	}
+	return nil
+}
+
+// listWrittenPaths returns Layout.WrittenPaths, with the dot files first.
+func (f *rootFinder) listWrittenPaths() []string {
+	var dotPaths, others []string
+	for _, name := range append(slices.Sorted(maps.Keys(f.isRequested)), f.outputPaths...) {
+		if f.homeDirectory != "" && strings.HasPrefix(name, f.homeDirectory+"/.") {
+			dotPaths = append(dotPaths, name)
+		} else if f.isInImplicitRoot(name) && isDirectory(name) {
+			others = append(others, name)
+		}
+	}
+	return append(dotPaths, others...)
 }
 
 // addLiveRoot replaces the roots that root contains.
@@ -67,8 +115,8 @@ func readEntries(directory string, maxCount int) []fs.DirEntry {
 	return entries
 }
 
-// scanLiveDirectory lists a directory with a live base. Of its contents, it lists only the way to the input directory, which
-// must stay a mount point whatever the host does.
+// scanLiveDirectory lists a directory with a live base, or one of PackOptions.LivePaths. Of its contents, it lists only the ways to the home directory and to the input
+// directory, which must stay a mount point whatever the host does.
 func (s *inputScanner) scanLiveDirectory(jobPath, sourcePath string, info fs.FileInfo) error {
 	entry := describeInput(jobPath, info)
 	isMountPoint := jobPath != "." && sourcePath == s.root
@@ -76,10 +124,15 @@ func (s *inputScanner) scanLiveDirectory(jobPath, sourcePath string, info fs.Fil
 		entry.BasePath, entry.Mode = []byte(sourcePath), entry.Mode|s.findRestrictions(sourcePath, info)&dirformat.ModeUnwritable
 		entry.BaseFileSystem, _ = livebase.NameFileSystem(sourcePath) // Without it, no host is refused.
 	}
+	if entry.HasPrivateDotFiles = sourcePath == s.homeDirectory && sourcePath != s.root; entry.HasPrivateDotFiles {
+		for _, name := range listPathsWithin(s.writtenPaths, sourcePath) {
+			entry.WrittenPaths = append(entry.WrittenPaths, []byte(path.Join(dirformat.RootsDirectory, name)))
+		}
+	}
 	if err := s.addEntry(entry); err != nil || isMountPoint || jobPath == "." {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(newIncludedPaths([]string{s.root}).names[sourcePath])) {
+	for _, name := range slices.Sorted(maps.Keys(newIncludedPaths([]string{s.root, cmp.Or(s.homeDirectory, "/")}).names[sourcePath])) {
 		childInfo, err := os.Lstat(path.Join(sourcePath, name))
 		if err == nil {
 			err = s.scanLiveDirectory(path.Join(jobPath, name), path.Join(sourcePath, name), childInfo)

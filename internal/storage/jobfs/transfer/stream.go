@@ -52,6 +52,8 @@ type Listing struct {
 	Warnings []string
 	// These are the fields of jobfspb.Record_Header.
 	IsOrdered, DefersRemovals bool
+	// Notes are warnings that leave the output complete.
+	Notes []string
 }
 
 // ListFiles returns the entries whose contents follow the listing, in order.
@@ -124,6 +126,9 @@ func (l *Listing) encode() []*jobfspb.Record {
 	for _, warning := range l.Warnings {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Warning{Warning: warning}})
 	}
+	for _, note := range l.Notes {
+		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Note{Note: note}})
+	}
 	return append(records, &jobfspb.Record{Kind: &jobfspb.Record_EndOfListing{EndOfListing: true}})
 }
 
@@ -194,6 +199,9 @@ func (l *Listing) addRecord(record *jobfspb.Record) error {
 	switch kind := record.Kind.(type) {
 	case *jobfspb.Record_Warning:
 		l.Warnings = append(l.Warnings, kind.Warning)
+		return nil
+	case *jobfspb.Record_Note:
+		l.Notes = append(l.Notes, kind.Note)
 		return nil
 	case *jobfspb.Record_Entry:
 		entry, l.Entries = kind.Entry, append(l.Entries, kind.Entry)

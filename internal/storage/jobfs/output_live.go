@@ -1,0 +1,85 @@
+package jobfs
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// detachBase leaves only the job's own state in the tree, without its private files, and adds the imported paths to manifest. It returns a note if it discards any.
+func (t *tree) detachBase(manifest *jobfspb.InputManifest) (notes []string) {
+	if !t.hasLiveBase {
+		return nil
+	}
+	inputs := map[string]*jobfspb.Entry{}
+	for _, input := range slices.Concat(manifest.Entries, t.baseInputs) {
+		// An uploaded reference to a file is a base link, and becomes an input only when it is imported.
+		if len(input.BasePath) == 0 || dirformat.IsDirectory(input.Mode) {
+			inputs[string(input.Path)] = input
+		}
+	}
+	isPrivate := findPrivatePaths(manifest.Entries)
+	manifest.Entries = []*jobfspb.Entry{inputs["."]}
+	for _, name := range slices.Sorted(maps.Keys(inputs)) {
+		if name != "." && !isPrivate(name) {
+			manifest.Entries = append(manifest.Entries, inputs[name])
+		}
+	}
+	var discardedPaths []string
+	var prune func(directory *inode, jobPath string)
+	prune = func(directory *inode, jobPath string) {
+		for _, entry := range slices.Collect(directory.children.iterateAfter(0)) {
+			name, node := path.Join(jobPath, entry.name), entry.child
+			switch isCache := entry.name == ".cache" || entry.name == "__pycache__"; {
+			case entry.isBase || isCache && isPrivate(name):
+			case node.children != nil:
+				prune(node, name)
+			case isPrivate(name) && dirformat.IsRegular(node.mode) && node.version > 0:
+				discardedPaths = append(discardedPaths, dirformat.GetTruePath("", name))
+			}
+			if entry.isBase || isPrivate(name) {
+				t.removeBaseLink(entry)
+			}
+		}
+	}
+	if prune(t.inodes[rootInode], "."); len(discardedPaths) == 0 {
+		return nil
+	}
+	others := ""
+	if len(discardedPaths) > 1 {
+		others = fmt.Sprintf(" and %d more", len(discardedPaths)-1)
+	}
+	return []string{fmt.Sprintf("the job wrote dot files in its home directory, which were discarded: %q%s; --write keeps them", discardedPaths[0], others)}
+}
+
+// findPrivatePaths returns a function that selects the job paths that jobfspb.Entry.HasPrivateDotFiles keeps out of the output.
+func findPrivatePaths(uploads []*jobfspb.Entry) func(jobPath string) bool {
+	index := slices.IndexFunc(uploads, (*jobfspb.Entry).GetHasPrivateDotFiles)
+	if index < 0 {
+		return func(string) bool { return false }
+	}
+	prefix, writtenPaths := string(uploads[index].Path)+"/.", uploads[index].WrittenPaths
+	return func(jobPath string) bool {
+		return strings.HasPrefix(jobPath, prefix) && !slices.ContainsFunc(writtenPaths, func(written []byte) bool {
+			return pathname.IsWithin("/"+jobPath, "/"+string(written)) || pathname.IsWithin("/"+string(written), "/"+jobPath)
+		})
+	}
+}
+
+// markCopiesChanged makes a successor inherit each file of a live base of which the job changed only attributes. It has no upload to apply them to.
+func (t *tree) markCopiesChanged(manifest *jobfspb.InputManifest) {
+	for _, input := range manifest.Entries {
+		if input.FirstChangeTime == 0 {
+			continue
+		}
+		if entry := t.findLink(string(input.Path)); entry != nil && dirformat.IsRegular(entry.child.mode) {
+			entry.child.version = max(entry.child.version, 1)
+		}
+	}
+}

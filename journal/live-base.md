@@ -1,0 +1,82 @@
+# Roots with a live base
+
+## Problem
+
+A root was an uploaded copy at its true path, so it hid the host's directory. Forcing that arrived in a linked directory was never seen, and the job succeeded. `$HOME` was an overlay, which copies a
+file when it is *opened* for writing: Fortran then read a stale file, or ran out of memory, and existing directories had to be read-only. A job script that expects a shared file system could not run at all.
+Nine reproducers had these causes or the one [below](#mount-points).
+
+## Who reads the base
+
+| Option | Result |
+|---|---|
+| Each client looks names up in its host's base, and tells the server what it changes (the plan in [mounts-and-roots.md](mounts-and-roots.md)) | No round trip for a lookup. But inode numbers, locks and leases need one inode for each file, and two NFS clients disagree for seconds, so an entry would come and go. Not built |
+| The server reads everything | One view, and simple. All data of 256 ranks would pass through one host |
+| **The server resolves names, and each host reads data and confirms attributes itself** | Chosen. A lease on a file of the base means only "the job has not changed it". A host that finds another file at the path asks the server, which holds the right one open |
+
+The server does its I/O without its lock, and executes the call again with the result, as it does after a recall.
+
+## What the job's state has
+
+An entry that a lookup finds is a *base link*. The first change at or below it *imports* it: the link becomes an input, with the size and time that the base had. A tree without its base links is
+then an ordinary one, and the export, the write-back, the conflict rules and the chains needed almost no change. I had expected to need a second applier.
+
+A whiteout names versions, not a path. One for the path would hide the `STOP` file that a user creates a second time. The job's own published versions are recognized by the range of times that the inode had
+in snapshots, which the encoder extends at no cost. So publication records nothing.
+
+## A resume behind a written output
+
+The output of a canceled job has what it wrote in its grace period, and the resumed job must not read that.
+
+| Option | Result |
+|---|---|
+| The job's record lists the names before each transfer (the earlier plan) | Hides new files, but cannot bring back one that was overwritten. The record would grow with the output |
+| The job's state keeps each original | `rm -r` of last month's results would first copy them into every checkpoint |
+| An undo directory in each root | The top of a shared path is not writable |
+| **The resumed server reads the output's tree, which the record retains anyway, and the transfer keeps a hard link of what it displaces** | Chosen. It costs nothing until a resume. The price is hidden links beside the files of a job that failed and is never resumed |
+
+The first version asked the job's view for the resume point, which the view for a host's task lacks. The random link test found that in its second seed: the resume failed, and named the file.
+
+## Appends
+
+Comparing the tail with the file cannot tell a repeated transfer from another job that appended the same line. The record of a job's output is deleted with its final transfer, which may still be repeated.
+So the file itself has a record for each job, written before and after the append. What a rolled-back run appended is truncated if nothing follows it, and is a conflict otherwise.
+
+## Python
+
+Importing numpy with three subpackages, 15 times in a job, alternating three times with b55ae3e on four CPUs of a machine with a load of 15 to 25; medians in ms. For b55ae3e the directory is a `--mount`.
+
+| The environment in `$HOME` | b55ae3e | Now |
+|---|---|---|
+| Through the job directory, with every call answered by the server | 129, 159, 129 | 581, 624, 794 |
+| A virtual environment that the script activates | 138, 119, 136 | 132, 204, 148 |
+| A package in `PYTHONPATH` | 125, 142, 148 | 176, 211, 203 |
+
+A call through FUSE cannot meet 1.5 times: an import opens about 200 files, and the kernel may cache nothing that another rank or the host can change. So the libraries of an environment are read-only
+mounts of the host's directory, as all of `$HOME`'s directories were before. This is a search for markers, but a miss costs only time, and a wrong hit gives `EROFS`. The directories on the way to such a mount are
+cached in the kernel for a second; no rank can remove them.
+
+## Which directories are shared
+
+An inode number and a birth time are equal on two machines that were cloned from one image. A token would have to be written into every directory, also read-only ones. So a local file system counts only within
+one boot of one machine, and a network file system by its type and inode number. A test in which the client had another machine ID than the hosts was accepted at the submission and then refused at each start;
+the submission now compares what the start does.
+
+## Mount points
+
+The kernel detaches a mount whose directory entry the host removes. Every such event used to restart the job.
+
+| Case | Now |
+|---|---|
+| A linked file | Its directory is the root, so the entry is the job directory's own |
+| A run directory in a live base, such as `$HOME` | The same: the upload pins the way to it |
+| Any other root that is renamed or removed | Nothing happens. The job sees what a process of the host would, and the capture finds its files by device |
+| A live base that is replaced | It is mounted again |
+| An uploaded root that is replaced | Still a restart, or a batch job that fails by name: the job may have read the next cycle's input as its own |
+
+Serving the parent of every run directory through the job directory would remove the last row. It would also put each `../data` and `../env` behind FUSE, at the factor above. Not built.
+
+## A log behind `tee`
+
+`tee`'s file is in the uploaded run directory. Appending the job's lines to it, as for a redirection, would guess that the filter copies them. The client instead finds the files that the readers of its
+output have open, and leaves those to the host. The first version searched its process group, which `timeout` leaves.
