@@ -9,9 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/gang-cluster/gang/internal/base/proctree"
 	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
@@ -21,7 +25,7 @@ func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 type server struct {
 	address, port string
 	released      chan struct{}
-	// results receives how each connection with the command "echo" or "last" has ended.
+	// results receives how each connection with the command "echo" or "last" has ended, and the file that "report" names.
 	results chan string
 }
 
@@ -59,6 +63,10 @@ func (s *server) serve(conn *net.TCPConn) {
 		fmt.Fprint(conn, "early")
 		<-s.released
 		fmt.Fprint(conn, " late")
+	case "report\n":
+		path, _ := reader.ReadString('\n')
+		contents, _ := os.ReadFile(strings.TrimSpace(path))
+		s.results <- fmt.Sprintf("report, %q", contents)
 	case "release\n":
 		s.released <- struct{}{}
 	}
@@ -76,8 +84,9 @@ func TestConnections(t *testing.T) {
 		t.Skipf("python3 is not installed: %v", err)
 	}
 	common := startServer(t)
-	cluster := testcluster.New(t, testcluster.Options{HostCount: 3, ExtraArguments: []string{"--outbound-networks", common.address}})
+	cluster := testcluster.New(t, testcluster.Options{HostCount: 3, ReservedCPUCount: 1, ExtraArguments: []string{"--outbound-networks", common.address}})
 	t.Run("SurviveAMoveAndAreResetByACrash", func(t *testing.T) { checkMoveAndCrash(t, cluster) })
+	t.Run("MessagesFollowTheirFilesAndNoCrash", func(t *testing.T) { checkMessageOrder(t, cluster) })
 	for _, command := range []string{"run", "batch"} {
 		t.Run(command+"/ReachOnlyWhatIsAllowed", func(t *testing.T) {
 			own, other := startServer(t), startServer(t)
@@ -126,4 +135,39 @@ func checkMoveAndCrash(t *testing.T, cluster *testcluster.Cluster) {
 		t.Fatalf("got %+v, expected the output %q", result, expected)
 	}
 	s.expectResult(t, "last, 8388608 bytes, reset: false")
+}
+
+// checkMessageOrder pauses the host of an idle slot, whose failure could be why the script sends a message.
+func checkMessageOrder(t *testing.T, cluster *testcluster.Cluster) {
+	const script = `wait_for_gate() { echo "waiting for $1"; until [ -e "$GATES/$1" ]; do sleep 0.05; done; }
+		report() { printf 'report\n%s\n' "$PWD/$1" >/dev/tcp/127.0.0.1/$PORT; }
+		wait_for_gate paused; report missing
+		wait_for_gate resumed; echo level >hour-1; report hour-1`
+	ctx, s, gateDirectory := t.Context(), startServer(t), t.TempDir()
+	openGate := func(name string) {
+		testcluster.MustSucceed(t, os.WriteFile(filepath.Join(gateDirectory, name), nil, 0o644))
+	}
+	job := testcluster.Must(cluster.Start(ctx, t.TempDir(), "run", "--name", "reporter", "--once", "-n", "2", "--mitigation", "off", "--connect", s.address,
+		"--publish", ".", "--mount", gateDirectory, "-x", "GATES="+gateDirectory, "-x", "PORT="+s.port, "--", "bash", "-c", script))(t)
+	testcluster.MustSucceed(t, job.WaitForStdout(ctx, "waiting for paused"))
+	testcluster.Must(cluster.Run(ctx, "checkpoint", "reporter"))(t)
+	host := testcluster.Must(cluster.GetStatus(ctx, "reporter"))(t).Ranks[1].Host
+	testcluster.MustSucceed(t, cluster.SignalNode(host, syscall.SIGSTOP))
+	pid := testcluster.Must(cluster.GetNodePID(host))(t)
+	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, host+" has stopped", func() (bool, error) {
+		return !slices.ContainsFunc(proctree.ListThreads(pid), func(thread int) bool {
+			stat, err := proctree.ReadStat(thread)
+			return err == nil && stat.State != 'T'
+		}), nil
+	}))
+	openGate("paused")
+	time.Sleep(time.Second) // Nothing may happen meanwhile.
+	if len(s.results) > 0 {
+		t.Errorf("the server got a message while %s was paused", host)
+	}
+	testcluster.MustSucceed(t, cluster.SignalNode(host, syscall.SIGCONT))
+	s.expectResult(t, `report, ""`)
+	openGate("resumed")
+	s.expectResult(t, `report, "level\n"`)
+	testcluster.Must(job.WaitForSuccess())(t)
 }

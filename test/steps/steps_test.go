@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -133,6 +134,7 @@ func TestLaunchers(t *testing.T) {
 		"StreamsArriveWhole":        checkStreams,
 		"StepsWaitForSlots":         checkOverlap,
 		"SignalsReachTasks":         checkSignals,
+		"SignalsReachTheirTarget":   checkSignalTargets,
 		"FailuresAreReported":       checkFailures,
 		"LeftoversEndWithTheScript": checkLeftovers,
 	} {
@@ -214,6 +216,26 @@ timeout 1h srun bash task third & wait_for_tasks third; echo ready; wait
 			t.Errorf("%s has %q (error: %v), expected that its task handled SIGTERM", name, contents, err)
 		}
 	}
+}
+
+// checkSignalTargets sends signals that kill the processes for which they are not meant.
+func checkSignalTargets(t *testing.T, cluster *testcluster.Cluster) {
+	job := startScript(t, cluster, `trap 'echo script got USR1' USR1
+srun -n 1 -w rank-1 python3 -u -c '
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+print("ready")
+print("task got", signal.sigwait([signal.SIGUSR2]).name)' &
+wait_for_gate end; wait $!; echo "exit code $?"
+`, "-n", "2")
+	job.waitForOutput("ready\n")
+	number := regexp.MustCompile(`"number": *([0-9]+)`).FindStringSubmatch(testcluster.Must(cluster.Run(t.Context(), "status", job.name, "--json"))(t))[1]
+	testcluster.Must(cluster.Run(t.Context(), "scancel", "--batch", "--signal=USR1", number))(t)
+	job.waitForOutput("script got USR1\n")
+	testcluster.Must(cluster.Run(t.Context(), "scancel", "--signal=USR2", number))(t)
+	job.waitForOutput("task got")
+	job.openGate("end")
+	job.expectResult(0, "ready\nscript got USR1\ntask got SIGUSR2\nexit code 0\n")
 }
 
 func checkFailures(t *testing.T, cluster *testcluster.Cluster) {

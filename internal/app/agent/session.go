@@ -186,6 +186,7 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
 	a.worker.Assign(directive.Incarnations)
 	a.worker.End(directive.EndedIncarnations)
 	a.worker.RecordPublications(coordinatedJobs)
+	a.worker.RecordPlacements(coordinatedJobs)
 	a.coordinators.start(coordinatedJobs)
 	a.coordinators.forgetRemovedJobs(directive.Retention)
 	a.batch.Assign(batchJobs)

@@ -102,6 +102,9 @@ func validateKind(spec *gangpb.JobSpec) error {
 		if spec.GetHost() != "" {
 			return fmt.Errorf("host is %q, but only a batch job can select its host", spec.GetHost())
 		}
+		if spec.GetRunsOnce() && len(spec.GetPrograms()) > 1 {
+			return fmt.Errorf("it has --once and %d programs, expected one script; give the programs to mpirun in that script", len(spec.GetPrograms()))
+		}
 	case gangpb.JobKind_JOB_KIND_BATCH:
 		if spec.CountRanks() != 1 {
 			return fmt.Errorf("a batch job has %d ranks, expected 1", spec.CountRanks())

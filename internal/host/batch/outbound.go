@@ -14,7 +14,7 @@ const flushTimeout = time.Minute
 // openOutbound gives the job a gateway of its own. It publishes no files before its end, so its bytes wait for none.
 func (j *job) openOutbound() (outbound *vnet.Outbound, closeOutbound func()) {
 	destinations := j.description.ListOutboundDestinations()
-	own := gateway.New(j.ctx, gateway.Config{Destinations: destinations, WaitUntilMember: j.config.WaitUntilMember})
+	own := gateway.New(j.ctx, gateway.Config{Destinations: destinations, WaitUntilAllowed: j.config.WaitUntilMember})
 	outbound = vnet.NewOutbound(vnet.OutboundConfig{Destinations: destinations, CallGateway: own.Execute}, vnet.GetRankAddress(0))
 	return outbound, func() {
 		own.Close()

@@ -3,6 +3,8 @@ package step
 import (
 	"cmp"
 	"fmt"
+	"strings"
+	"syscall"
 
 	"github.com/gang-cluster/gang/internal/host/step/launcher"
 )
@@ -32,6 +34,9 @@ func (o *outcome) addExit(rank int, exit *taskExit) {
 	if exit.Signal != 0 {
 		description = fmt.Sprintf("was killed by signal %d (%v)", int(exit.Signal), exit.Signal)
 	}
+	if exit.Signal == syscall.SIGKILL {
+		description += ", as at the memory limit of its slot,"
+	}
 	switch {
 	case exit.StartError != "":
 		o.fail(exit.Code, fmt.Sprintf("task %d %s", rank, exit.StartError))
@@ -40,12 +45,12 @@ func (o *outcome) addExit(rank int, exit *taskExit) {
 	case exit.IsInitialized && !exit.IsFinalized:
 		o.fail(exit.Code, fmt.Sprintf("task %d %s without calling MPI_Finalize", rank, description))
 	case exit.Signal != 0 && o.step.EndsAtSignal, exit.Code != 0 && o.step.EndsAtFailure:
-		o.fail(exit.Code, fmt.Sprintf("task %d %s", rank, description))
+		o.fail(exit.Code, strings.TrimSuffix(fmt.Sprintf("task %d %s", rank, description), ","))
 	default:
 		if o.step.Dialect == launcher.Hydra {
 			o.exitCode |= exit.Code
 		} else if o.exitCode = max(o.exitCode, exit.Code); exit.Code != 0 {
-			o.report(fmt.Sprintf("task %d %s", rank, description))
+			o.report(strings.TrimSuffix(fmt.Sprintf("task %d %s", rank, description), ","))
 		}
 		if !exit.IsInitialized && o.absentRank == nil {
 			o.absentRank = &rank

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/host/guestenv"
@@ -33,6 +34,8 @@ type sharedState struct {
 	admitLog diskspace.AdmitFunc
 	exchange *pmi.Exchange
 	gateway  *gateway.Gateway
+	// placedJob has the current hosts of the ranks.
+	placedJob atomic.Pointer[gangpb.Job]
 
 	directoryImages *imageSeries
 	logImages       *imageSeries

@@ -10,8 +10,9 @@ import (
 )
 
 func (j *job) openGateway(shared *sharedState, description *gangpb.Job) *gateway.Gateway {
+	shared.placedJob.Store(description)
 	return gateway.New(j.ctx, gateway.Config{
-		Destinations: description.ListOutboundDestinations(), WaitUntilMember: j.config.WaitUntilMember,
+		Destinations: description.ListOutboundDestinations(), WaitUntilAllowed: func(ctx context.Context) error { return j.waitUntilIntact(ctx, shared) },
 		LocalAddress: gangpb.JobCallAddress, ServeLocally: j.newJobCallServer(shared, description),
 		WaitForPublication: func(ctx context.Context) error { return j.waitForPublication(ctx, shared) },
 	})

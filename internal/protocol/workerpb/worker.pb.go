@@ -2992,10 +2992,11 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x11PublicationDemand\x12\x1b\n" +
 	"\x17PUBLICATION_DEMAND_NONE\x10\x00\x12\x1e\n" +
 	"\x1aPUBLICATION_DEMAND_CHANGED\x10\x01\x12\x1e\n" +
-	"\x1aPUBLICATION_DEMAND_AWAITED\x10\x022\x8f\x02\n" +
+	"\x1aPUBLICATION_DEMAND_AWAITED\x10\x022\xd2\x02\n" +
 	"\x06Worker\x12:\n" +
 	"\aExecute\x12\x17.gang.worker.v1.Command\x1a\x16.gang.worker.v1.Result\x12:\n" +
-	"\x05Watch\x12\x17.gang.v1.JobIncarnation\x1a\x16.gang.worker.v1.Report0\x01\x12F\n" +
+	"\x05Watch\x12\x17.gang.v1.JobIncarnation\x1a\x16.gang.worker.v1.Report0\x01\x12A\n" +
+	"\x0eCheckIntegrity\x12\x17.gang.v1.JobIncarnation\x1a\x16.google.protobuf.Empty\x12F\n" +
 	"\rListHostFiles\x12\x17.gang.v1.JobIncarnation\x1a\x1c.gang.worker.v1.HostFileList\x12E\n" +
 	"\fReadHostFile\x12#.gang.worker.v1.ReadHostFileRequest\x1a\x0e.gang.v1.Chunk0\x012\xa9\x02\n" +
 	"\x06Shared\x12G\n" +
@@ -3076,9 +3077,9 @@ var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil),   // 54: google.protobuf.Timestamp
 	(*pmipb.BarrierRequest)(nil),    // 55: gang.pmi.v1.BarrierRequest
 	(*gangpb.LogRecord)(nil),        // 56: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 57: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 58: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 59: google.protobuf.Empty
+	(*emptypb.Empty)(nil),           // 57: google.protobuf.Empty
+	(*gangpb.Chunk)(nil),            // 58: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 59: gang.pmi.v1.BarrierResponse
 	(*vnetpb.GatewayResponse)(nil),  // 60: gang.vnet.v1.GatewayResponse
 }
 var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
@@ -3157,22 +3158,24 @@ var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
 	41, // 72: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
 	3,  // 73: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
 	41, // 74: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	41, // 75: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	34, // 76: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	35, // 77: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	36, // 78: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	37, // 79: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	2,  // 80: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
-	26, // 81: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	31, // 82: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	33, // 83: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	57, // 84: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	58, // 85: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	59, // 86: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	57, // 87: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	60, // 88: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
-	81, // [81:89] is the sub-list for method output_type
-	73, // [73:81] is the sub-list for method input_type
+	41, // 75: gang.worker.v1.Worker.CheckIntegrity:input_type -> gang.v1.JobIncarnation
+	41, // 76: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	34, // 77: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	35, // 78: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	36, // 79: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	37, // 80: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	2,  // 81: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
+	26, // 82: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	31, // 83: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	57, // 84: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
+	33, // 85: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	58, // 86: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	59, // 87: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	57, // 88: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	58, // 89: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	60, // 90: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
+	82, // [82:91] is the sub-list for method output_type
+	73, // [73:82] is the sub-list for method input_type
 	73, // [73:73] is the sub-list for extension type_name
 	73, // [73:73] is the sub-list for extension extendee
 	0,  // [0:73] is the sub-list for field type_name

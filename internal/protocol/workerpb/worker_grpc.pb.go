@@ -23,10 +23,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Worker_Execute_FullMethodName       = "/gang.worker.v1.Worker/Execute"
-	Worker_Watch_FullMethodName         = "/gang.worker.v1.Worker/Watch"
-	Worker_ListHostFiles_FullMethodName = "/gang.worker.v1.Worker/ListHostFiles"
-	Worker_ReadHostFile_FullMethodName  = "/gang.worker.v1.Worker/ReadHostFile"
+	Worker_Execute_FullMethodName        = "/gang.worker.v1.Worker/Execute"
+	Worker_Watch_FullMethodName          = "/gang.worker.v1.Worker/Watch"
+	Worker_CheckIntegrity_FullMethodName = "/gang.worker.v1.Worker/CheckIntegrity"
+	Worker_ListHostFiles_FullMethodName  = "/gang.worker.v1.Worker/ListHostFiles"
+	Worker_ReadHostFile_FullMethodName   = "/gang.worker.v1.Worker/ReadHostFile"
 )
 
 // WorkerClient is the client API for Worker service.
@@ -38,6 +39,8 @@ type WorkerClient interface {
 	Execute(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
 	// Watch sends a report every 100 ms and after every exit. It is also the host's heartbeat.
 	Watch(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Report], error)
+	// CheckIntegrity succeeds if the host runs the incarnation, and has seen no fault that will restart it.
+	CheckIntegrity(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ListHostFiles returns the host files whose copies the host's ranks require, as of their last capture.
 	ListHostFiles(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (*HostFileList, error)
 	// ReadHostFile sends one of them, compressed with Zstandard.
@@ -81,6 +84,16 @@ func (c *workerClient) Watch(ctx context.Context, in *gangpb.JobIncarnation, opt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Worker_WatchClient = grpc.ServerStreamingClient[Report]
 
+func (c *workerClient) CheckIntegrity(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Worker_CheckIntegrity_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *workerClient) ListHostFiles(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (*HostFileList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HostFileList)
@@ -119,6 +132,8 @@ type WorkerServer interface {
 	Execute(context.Context, *Command) (*Result, error)
 	// Watch sends a report every 100 ms and after every exit. It is also the host's heartbeat.
 	Watch(*gangpb.JobIncarnation, grpc.ServerStreamingServer[Report]) error
+	// CheckIntegrity succeeds if the host runs the incarnation, and has seen no fault that will restart it.
+	CheckIntegrity(context.Context, *gangpb.JobIncarnation) (*emptypb.Empty, error)
 	// ListHostFiles returns the host files whose copies the host's ranks require, as of their last capture.
 	ListHostFiles(context.Context, *gangpb.JobIncarnation) (*HostFileList, error)
 	// ReadHostFile sends one of them, compressed with Zstandard.
@@ -138,6 +153,9 @@ func (UnimplementedWorkerServer) Execute(context.Context, *Command) (*Result, er
 }
 func (UnimplementedWorkerServer) Watch(*gangpb.JobIncarnation, grpc.ServerStreamingServer[Report]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedWorkerServer) CheckIntegrity(context.Context, *gangpb.JobIncarnation) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckIntegrity not implemented")
 }
 func (UnimplementedWorkerServer) ListHostFiles(context.Context, *gangpb.JobIncarnation) (*HostFileList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListHostFiles not implemented")
@@ -195,6 +213,24 @@ func _Worker_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Worker_WatchServer = grpc.ServerStreamingServer[Report]
 
+func _Worker_CheckIntegrity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(gangpb.JobIncarnation)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).CheckIntegrity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_CheckIntegrity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).CheckIntegrity(ctx, req.(*gangpb.JobIncarnation))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Worker_ListHostFiles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(gangpb.JobIncarnation)
 	if err := dec(in); err != nil {
@@ -234,6 +270,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Execute",
 			Handler:    _Worker_Execute_Handler,
+		},
+		{
+			MethodName: "CheckIntegrity",
+			Handler:    _Worker_CheckIntegrity_Handler,
 		},
 		{
 			MethodName: "ListHostFiles",

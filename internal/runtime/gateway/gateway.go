@@ -31,8 +31,8 @@ const (
 // Config describes a job's gateway. Its functions fail only once their context has ended.
 type Config struct {
 	Destinations destination.List
-	// WaitUntilMember returns while the host cannot have been evicted.
-	WaitUntilMember func(context.Context) error
+	// WaitUntilAllowed precedes each connect and each write. It returns if no fault can have caused what the job did before the call.
+	WaitUntilAllowed func(context.Context) error
 	// WaitForPublication, if set, returns once the files that the job closed before the call are published.
 	WaitForPublication func(context.Context) error
 	// ServeLocally, if set, gets each connection to LocalAddress, whose bytes wait for no publication.
@@ -171,7 +171,7 @@ func (g *Gateway) open(id uint64, encoded *vnetpb.Address) *result {
 	c := &connection{isLocal: isLocal, writeLock: semaphore.NewWeighted(1)}
 	c.ctx, c.cancel = context.WithCancel(g.ctx)
 	c.opening = startOperation(func() (_ []byte, err error) {
-		if err = g.config.WaitUntilMember(c.ctx); err == nil && isLocal {
+		if err = g.config.WaitUntilAllowed(c.ctx); err == nil && isLocal {
 			err = c.connectLocally(g.config.ServeLocally)
 		} else if err == nil {
 			err = c.dial(target)
@@ -237,7 +237,7 @@ func (g *Gateway) write(c *connection, write *vnetpb.GatewayWrite) error {
 		c.writeError = g.config.WaitForPublication(c.ctx)
 	}
 	if c.writeError == nil {
-		c.writeError = g.config.WaitUntilMember(c.ctx)
+		c.writeError = g.config.WaitUntilAllowed(c.ctx)
 	}
 	if c.writeError == nil && len(data) > 0 {
 		c.writtenOffset += uint64(len(data))

@@ -27,8 +27,8 @@ func newFixture(t *testing.T, config Config) *fixture {
 	if config.Destinations, err = destination.Parse([]string{listener.Addr().String()}); err != nil {
 		t.Fatal(err)
 	}
-	if config.WaitUntilMember == nil {
-		config.WaitUntilMember = func(context.Context) error { return nil }
+	if config.WaitUntilAllowed == nil {
+		config.WaitUntilAllowed = func(context.Context) error { return nil }
 	}
 	t.Cleanup(func() { listener.Close() })
 	return &fixture{New(t.Context(), config), t, listener}
@@ -119,7 +119,7 @@ func TestOnlyAllowedDestinationsAreDialed(t *testing.T) {
 	}
 }
 
-func TestBytesWaitForPublicationAndMembership(t *testing.T) {
+func TestBytesWaitForPublicationAndPermission(t *testing.T) {
 	entered, release := make(chan string, 4), make(chan struct{})
 	newGate := func(name string) func(context.Context) error {
 		return func(context.Context) error {
@@ -128,14 +128,14 @@ func TestBytesWaitForPublicationAndMembership(t *testing.T) {
 			return nil
 		}
 	}
-	f := newFixture(t, Config{WaitForPublication: newGate("publication"), WaitUntilMember: newGate("membership")})
+	f := newFixture(t, Config{WaitForPublication: newGate("publication"), WaitUntilAllowed: newGate("permission")})
 	go func() { release <- struct{}{} }()
 	peer := f.connect()
 	<-entered
 	written := make(chan syscall.Errno)
 	go func() { written <- f.write(0, "ready", false) }()
 	raw, _ := peer.SyscallConn()
-	for _, expected := range []string{"publication", "membership"} {
+	for _, expected := range []string{"publication", "permission"} {
 		name := <-entered
 		_ = raw.Control(func(descriptor uintptr) {
 			if _, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK); name != expected || !errors.Is(err, syscall.EAGAIN) {
