@@ -92,8 +92,8 @@ func (p *Publication) selectEntries(current *tree, finder *changeFinder) {
 		state := e.node.closeState
 		switch e.IsLog = slices.Contains(p.Paths.Logs, name) && dirformat.IsRegular(e.Mode); {
 		case p.IsFinal:
-			// Hard links are written together, and directories get their attributes.
-			e.isNew = e.sequence == 0 || max(e.sequence, state.changeSequence) > published || state.isOpen || len(e.node.links) > 1 || e.node.children != nil
+			// Hard links are written together.
+			e.isNew = e.sequence == 0 || max(e.sequence, state.changeSequence) > published || state.isOpen || len(e.node.links) > 1
 		case e.IsLog:
 			e.isNew = max(e.sequence, state.changeSequence) > p.Sequence
 		case e.node.children != nil:

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,10 +20,11 @@ import (
 // publishingJob has a live working directory, to which it publishes.
 type publishingJob struct {
 	*testJob
-	t        *testing.T
-	mounts   []testMount
-	sequence uint64
-	result   PublicationResult
+	t                 *testing.T
+	mounts            []testMount
+	sequence          uint64
+	result            PublicationResult
+	keepsOutputBefore time.Time
 }
 
 func startPublishingJob(t *testing.T, files map[string]string, paths PublishedPaths) *publishingJob {
@@ -53,7 +55,7 @@ func (j *publishingJob) publish(publication Publication) string {
 			names = append(names, string(entry.Path))
 		}
 	}
-	options := transfer.ApplyOptions{WorkingDirectory: j.workingDirectory, HasLiveWorkingDirectory: true, IsFinal: publication.IsFinal}
+	options := transfer.ApplyOptions{WorkingDirectory: j.workingDirectory, HasLiveWorkingDirectory: true, IsFinal: publication.IsFinal, KeepsOutputBefore: j.keepsOutputBefore}
 	if summary := must(lease.ApplyChanges(context.Background(), &stream, options)); len(summary.Warnings) > 0 {
 		j.t.Errorf("warnings: %q", summary.Warnings)
 	}
@@ -182,6 +184,31 @@ func TestLogIsExtendedInPlace(t *testing.T) {
 	check(unix.Close(descriptor))
 	j.publish(Publication{IsFinal: true})
 	expectEqual(t, "the log that a reader follows", string(must(readDescriptor(int(follower.Fd())))), "one two three")
+}
+
+func TestPublishedRemovalIsNotRepeated(t *testing.T) {
+	j := startPublishingJob(t, map[string]string{"inbox/order": "first", "data/grid": "grid"}, PublishedPaths{All: true})
+	j.mounts[0].runScript(t, "mv inbox/order done-1; mv data data-2; ln -s data-2 data")
+	j.expectPublished("done-1 data-2/grid data")
+	runOnHost(j.workingDirectory, "printf second >inbox/order")
+	j.expectPublished("")
+	j.mounts[0].runScript(t, "mv inbox/order done-2")
+	j.expectPublished("done-2")
+	expectEqual(t, "the second order", j.readPublished("inbox/order")+j.readPublished("done-2"), "absentsecond")
+	runOnHost(j.workingDirectory, "printf third >inbox/order")
+	j.publish(Publication{IsFinal: true})
+	expectEqual(t, "the files", j.readPublished("inbox/order")+j.readPublished("data/grid"), "thirdgrid")
+}
+
+func TestJobOverwritesTheUnconfirmedOutputOfAnEarlierJobInALiveBase(t *testing.T) {
+	first := startPublishingJob(t, nil, PublishedPaths{All: true})
+	first.mounts[0].writeText("forecast", "first night")
+	first.publish(Publication{IsFinal: true})
+	second := &publishingJob{testJob: startLiveJob(t, first.workingDirectory), t: t, keepsOutputBefore: time.Now().Add(time.Minute)}
+	second.restartMounts()
+	second.mounts[0].writeText("forecast", "second night")
+	second.publish(Publication{IsFinal: true})
+	expectTree(t, first.workingDirectory, describeTree(createFiles(t.TempDir(), map[string]string{"forecast": "second night"})))
 }
 
 func TestMessageWaitsForTheFilesOfAllPaths(t *testing.T) {

@@ -277,6 +277,8 @@ type OutputRecord struct {
 	FollowedLinks []*Entry `protobuf:"bytes,4,rep,name=followed_links,json=followedLinks,proto3" json:"followed_links,omitempty"`
 	// The roots in which output was written. Local paths in them are absolute.
 	WrittenRoots [][]byte `protobuf:"bytes,5,rep,name=written_roots,json=writtenRoots,proto3" json:"written_roots,omitempty"`
+	// Identify the inputs whose removal is complete. Whatever has come to their paths since is not the job's to remove.
+	AppliedRemovals []uint64 `protobuf:"fixed64,6,rep,packed,name=applied_removals,json=appliedRemovals,proto3" json:"applied_removals,omitempty"`
 	// The local paths of the hard links that dirformat.GetOriginalName describes.
 	Originals     [][]byte `protobuf:"bytes,30,rep,name=originals,proto3" json:"originals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -344,6 +346,13 @@ func (x *OutputRecord) GetFollowedLinks() []*Entry {
 func (x *OutputRecord) GetWrittenRoots() [][]byte {
 	if x != nil {
 		return x.WrittenRoots
+	}
+	return nil
+}
+
+func (x *OutputRecord) GetAppliedRemovals() []uint64 {
+	if x != nil {
+		return x.AppliedRemovals
 	}
 	return nil
 }
@@ -593,13 +602,14 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\x11modification_time\x18\x03 \x01(\x03R\x10modificationTime\x12\x1e\n" +
 	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
 	"\t_group_idB\x06\n" +
-	"\x04kind\"\x80\x03\n" +
+	"\x04kind\"\xab\x03\n" +
 	"\fOutputRecord\x12<\n" +
 	"\x10displaced_inputs\x18\x01 \x03(\v2\x11.gang.jobfs.EntryR\x0fdisplacedInputs\x123\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\x05marks\x123\n" +
 	"\aupdates\x18\x03 \x03(\v2\x19.gang.jobfs.Record.UpdateR\aupdates\x128\n" +
 	"\x0efollowed_links\x18\x04 \x03(\v2\x11.gang.jobfs.EntryR\rfollowedLinks\x12#\n" +
-	"\rwritten_roots\x18\x05 \x03(\fR\fwrittenRoots\x12\x1c\n" +
+	"\rwritten_roots\x18\x05 \x03(\fR\fwrittenRoots\x12)\n" +
+	"\x10applied_removals\x18\x06 \x03(\x06R\x0fappliedRemovals\x12\x1c\n" +
 	"\toriginals\x18\x1e \x03(\fR\toriginals\x1aK\n" +
 	"\x04Mark\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\aversion\x12\x16\n" +

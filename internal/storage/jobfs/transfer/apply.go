@@ -135,6 +135,8 @@ type applier struct {
 	root    *outputRoot
 	changes *Listing
 	summary Summary
+	// warningCount includes the warnings that summary omits.
+	warningCount int
 	// attachedRoots has the true paths of the roots that are written there.
 	attachedRoots map[string]bool
 	// localPaths maps the job path of each entry written so far to its local path.
@@ -200,6 +202,7 @@ func (a *applier) applyStream() error {
 		}
 	}
 	a.mergeLaterChanges()
+	a.forgetUndoneRemovals()
 	if err := a.recordIntent(); err != nil {
 		return err
 	}
@@ -239,6 +242,7 @@ func (a *applier) addWarning(warning string) {
 }
 
 func (a *applier) appendWarning(warning string) {
+	a.warningCount++
 	switch count := len(a.summary.Warnings); {
 	case count < maxWarningCount:
 		a.summary.Warnings = append(a.summary.Warnings, warning)

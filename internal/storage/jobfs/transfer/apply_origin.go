@@ -179,7 +179,8 @@ func (a *applier) keepNewerOutput(localPath string, info fs.FileInfo) bool {
 
 // isProtectedOutput reports whether input, which info describes, may be the output of a job that nobody has waited for.
 func (a *applier) isProtectedOutput(input *jobfspb.Entry, localPath string, info fs.FileInfo) bool {
-	if input.IsInherited || !info.Mode().IsRegular() || !info.ModTime().Before(a.options.KeepsOutputBefore) {
+	// A job reads a live base when it changes the file, so that version is no accident of the submission's timing.
+	if input.IsInherited || input.FirstChangeTime != 0 || !info.Mode().IsRegular() || !info.ModTime().Before(a.options.KeepsOutputBefore) {
 		return false
 	}
 	kind, version := a.readMark(localPath, info)

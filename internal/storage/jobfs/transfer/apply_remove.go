@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
@@ -56,7 +57,9 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 		return mustStay
 	})
 	for _, input := range a.changes.Removals {
-		removals = append(removals, removal{localPath: string(input.Path), input: input})
+		if !a.record.appliedRemovals[computeRemovalKey(input)] {
+			removals = append(removals, removal{localPath: string(input.Path), input: input})
+		}
 	}
 	for _, candidate := range removals {
 		// "." and "/" are always listed, so this ends.
@@ -97,11 +100,31 @@ func (a *applier) findObsoleteOutput(removals []removal, localPath string, modes
 func (a *applier) applyRemovals(removals []removal) error {
 	defer a.closeRemovalDirectory()
 	for _, candidate := range removals {
+		warningCount := a.warningCount
 		if err := a.applyRemoval(candidate); err != nil {
 			return fmt.Errorf("remove %q: %w", candidate.localPath, err)
 		}
+		if candidate.input != nil && a.warningCount == warningCount {
+			a.record.appliedRemovals[computeRemovalKey(candidate.input)] = true
+		}
 	}
 	return nil
+}
+
+// computeRemovalKey tells an input from a later one that a live base has at the same path.
+func computeRemovalKey(input *jobfspb.Entry) uint64 {
+	return xxh3.Hash(fmt.Appendf(nil, "%x %x %s", input.FirstChangeTime, input.ModificationTime, input.Path))
+}
+
+// forgetUndoneRemovals precedes the saving of the record, because the transfer may bring those inputs back.
+func (a *applier) forgetUndoneRemovals() {
+	applied := a.record.appliedRemovals
+	a.record.appliedRemovals = map[uint64]bool{}
+	for _, input := range a.changes.Removals {
+		if key := computeRemovalKey(input); applied[key] {
+			a.record.appliedRemovals[key] = true
+		}
+	}
 }
 
 func (a *applier) applyRemoval(candidate removal) error {

@@ -32,6 +32,7 @@ type outputRecord struct {
 	followedLinks   map[string]*jobfspb.Entry
 	writtenRoots    map[string]bool
 	originals       map[string]bool
+	appliedRemovals map[uint64]bool
 	// saved is the encoding of what the directory has.
 	saved []byte
 }
@@ -52,7 +53,7 @@ func (l *Lease) ListDisplacedInputs() (paths [][]byte, err error) {
 func (l *Lease) loadRecord() (*outputRecord, error) {
 	r := &outputRecord{
 		displacedInputs: map[string]*jobfspb.Entry{}, followedLinks: map[string]*jobfspb.Entry{}, writtenRoots: map[string]bool{}, originals: map[string]bool{},
-		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{},
+		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{}, appliedRemovals: map[uint64]bool{},
 	}
 	contents, err := l.root.readFile(recordFilePrefix+l.jobKey, maxListingBytes)
 	attribute, _ := l.root.getAttribute(".", recordAttributePrefix+l.jobKey, maxAttributeBytes)
@@ -84,6 +85,9 @@ func (r *outputRecord) mergeEncoding(encoded []byte) error {
 	for _, name := range saved.Originals {
 		r.originals[string(name)] = true
 	}
+	for _, key := range saved.AppliedRemovals {
+		r.appliedRemovals[key] = true
+	}
 	for _, mark := range saved.Marks {
 		name := string(mark.GetVersion().GetPath())
 		r.marks[name] = append(r.marks[name], mark)
@@ -108,7 +112,7 @@ func (r *outputRecord) addUpdate(update *jobfspb.Record_Update) {
 }
 
 func (r *outputRecord) encode() ([]byte, error) {
-	saved := &jobfspb.OutputRecord{}
+	saved := &jobfspb.OutputRecord{AppliedRemovals: slices.Sorted(maps.Keys(r.appliedRemovals))}
 	for _, name := range slices.Sorted(maps.Keys(r.displacedInputs)) {
 		saved.DisplacedInputs = append(saved.DisplacedInputs, r.displacedInputs[name])
 	}
