@@ -183,8 +183,10 @@ type OutboundConnection struct {
 	Inbound        []byte                       `protobuf:"bytes,10,opt,name=inbound,proto3" json:"inbound,omitempty"`
 	ReceivedOffset uint64                       `protobuf:"varint,11,opt,name=received_offset,json=receivedOffset,proto3" json:"received_offset,omitempty"`
 	PeerState      OutboundConnection_PeerState `protobuf:"varint,12,opt,name=peer_state,json=peerState,proto3,enum=gang.vnet.v1.OutboundConnection_PeerState" json:"peer_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The guest's socket is of AF_INET6, with IPv4-mapped addresses.
+	IsIpv6        bool `protobuf:"varint,13,opt,name=is_ipv6,json=isIpv6,proto3" json:"is_ipv6,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutboundConnection) Reset() {
@@ -299,6 +301,13 @@ func (x *OutboundConnection) GetPeerState() OutboundConnection_PeerState {
 		return x.PeerState
 	}
 	return OutboundConnection_PEER_STATE_OPEN
+}
+
+func (x *OutboundConnection) GetIsIpv6() bool {
+	if x != nil {
+		return x.IsIpv6
+	}
+	return false
 }
 
 // Address is an IP address and port as the guest sees them.
@@ -1039,7 +1048,7 @@ const file_internal_protocol_vnetpb_endpoint_proto_rawDesc = "" +
 	"\x0enative_sockets\x18\x05 \x03(\v2\x1a.gang.vnet.v1.NativeSocketR\rnativeSockets\x12\x1d\n" +
 	"\n" +
 	"bind_count\x18\x06 \x01(\rR\tbindCount\x12T\n" +
-	"\x14outbound_connections\x18\xf8\x05 \x03(\v2 .gang.vnet.v1.OutboundConnectionR\x13outboundConnections\"\xdb\x04\n" +
+	"\x14outbound_connections\x18\xf8\x05 \x03(\v2 .gang.vnet.v1.OutboundConnectionR\x13outboundConnections\"\xf4\x04\n" +
 	"\x12OutboundConnection\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12:\n" +
@@ -1055,7 +1064,8 @@ const file_internal_protocol_vnetpb_endpoint_proto_rawDesc = "" +
 	" \x01(\fR\ainbound\x12'\n" +
 	"\x0freceived_offset\x18\v \x01(\x04R\x0ereceivedOffset\x12I\n" +
 	"\n" +
-	"peer_state\x18\f \x01(\x0e2*.gang.vnet.v1.OutboundConnection.PeerStateR\tpeerState\"L\n" +
+	"peer_state\x18\f \x01(\x0e2*.gang.vnet.v1.OutboundConnection.PeerStateR\tpeerState\x12\x17\n" +
+	"\ais_ipv6\x18\r \x01(\bR\x06isIpv6\"L\n" +
 	"\tPeerState\x12\x13\n" +
 	"\x0fPEER_STATE_OPEN\x10\x00\x12\x14\n" +
 	"\x10PEER_STATE_ENDED\x10\x01\x12\x14\n" +

@@ -171,7 +171,11 @@ func (o *Outbound) ServeCall(call DelegatedCall) error {
 
 // executeCall returns errRunNatively for a call that does not concern the outside.
 func (o *Outbound) executeCall(call socketCall) error {
-	if len(o.config.Destinations) == 0 || getIntOption(call.descriptor, unix.SO_DOMAIN) != unix.AF_INET {
+	if len(o.config.Destinations) == 0 {
+		return errRunNatively
+	}
+	family := getIntOption(call.descriptor, unix.SO_DOMAIN)
+	if family != unix.AF_INET && family != unix.AF_INET6 {
 		return errRunNatively
 	}
 	if isUDPSocket(call.descriptor) {
@@ -188,7 +192,7 @@ func (o *Outbound) executeCall(call socketCall) error {
 	o.mu.Unlock()
 	switch {
 	case r == nil && call.number == unix.SYS_CONNECT:
-		if peer, err := call.readInetAddress(); err == nil && o.config.Destinations.Allows(peer) {
+		if peer, err := readIPv4Destination(call, family); err == nil && o.config.Destinations.Allows(peer) {
 			return o.connect(call, attemptKey{fileID, peer})
 		}
 	case r == nil:
@@ -197,9 +201,9 @@ func (o *Outbound) executeCall(call socketCall) error {
 	case call.number == unix.SYS_BIND || call.number == unix.SYS_LISTEN:
 		return unix.EINVAL
 	case call.number == unix.SYS_GETSOCKNAME:
-		return call.writeAddress(r.local)
+		return call.writeSockaddr(r.formatAddress(r.local))
 	case call.number == unix.SYS_GETPEERNAME:
-		return call.writeAddress(r.peer)
+		return call.writeSockaddr(r.formatAddress(r.peer))
 	}
 	return errRunNatively
 }
@@ -216,7 +220,7 @@ func (o *Outbound) connect(call socketCall, key attemptKey) error {
 	if a.errno != 0 {
 		return a.errno
 	}
-	r := &relay{outbound: o, connectionID: a.connectionID, peer: key.peer, isOpen: true}
+	r := &relay{outbound: o, connectionID: a.connectionID, peer: key.peer, isIPv6: isIPv6Socket(call.descriptor), isOpen: true}
 	if r.socket, err = connectToRelay(call.descriptor); err != nil {
 		o.releaseConnection(a.connectionID)
 		return unix.EADDRNOTAVAIL // The guest has bound the socket to something that loopback cannot serve, or has used up its ports.
@@ -326,7 +330,11 @@ func connectToRelay(descriptor int) (*os.File, error) {
 		unix.Bind(listener, convertToSockaddr(netip.AddrPortFrom(loopbackAddress, 0))), unix.Listen(listener, 1)); err != nil {
 		return nil, err
 	}
-	address := convertToSockaddr(getLocalAddress(listener))
+	listening := getLocalAddress(listener)
+	if isIPv6Socket(descriptor) {
+		listening = mapToIPv6(listening)
+	}
+	address := convertToSockaddr(listening)
 	for deadline := time.Now().Add(localConnectTimeout); time.Now().Before(deadline); {
 		// Only a repeated call marks a non-blocking socket as connected.
 		if err := unix.Connect(descriptor, address); errors.Is(err, unix.EINPROGRESS) || errors.Is(err, unix.EALREADY) || errors.Is(err, unix.EINTR) {
@@ -337,7 +345,7 @@ func connectToRelay(descriptor int) (*os.File, error) {
 		}
 		pollDescriptor(listener, unix.POLLIN, time.Second)
 		if accepted, peer, err := unix.Accept4(listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC); err == nil {
-			if convertFromSockaddr(peer) == getLocalAddress(descriptor) {
+			if mapToIPv6(convertFromSockaddr(peer)) == mapToIPv6(getLocalAddress(descriptor)) {
 				return os.NewFile(uintptr(accepted), "relay"), nil
 			}
 			closeDescriptors(accepted)

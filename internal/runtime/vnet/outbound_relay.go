@@ -30,6 +30,7 @@ type relay struct {
 	outbound     *Outbound
 	connectionID uint64
 	local, peer  netip.AddrPort
+	isIPv6       bool
 	// socket is nil if the guest had closed its end before the relay was restored.
 	socket *os.File
 

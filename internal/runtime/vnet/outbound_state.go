@@ -29,7 +29,7 @@ func (o *Outbound) capture(files map[uint64]ExternalFile) (connections []*vnetpb
 			delete(o.relays, fileID)
 			continue
 		}
-		saved := &vnetpb.OutboundConnection{ConnectionId: r.connectionID, LocalAddress: encodeAddress(r.local), PeerAddress: encodeAddress(r.peer)}
+		saved := &vnetpb.OutboundConnection{ConnectionId: r.connectionID, LocalAddress: encodeAddress(r.local), PeerAddress: encodeAddress(r.peer), IsIpv6: r.isIPv6}
 		if isHeld {
 			err = r.captureSocketLocked(file, saved)
 		} else if err = r.drainGuestLocked(func(tcpCounters) bool { return false }); err == nil {
@@ -112,7 +112,7 @@ func (o *Outbound) restore(guestPID int, connections []*vnetpb.OutboundConnectio
 			outbound: o, connectionID: saved.ConnectionId, local: decodeAddress(saved.LocalAddress), peer: decodeAddress(saved.PeerAddress),
 			unsent: saved.Unsent, sentOffset: saved.SentOffset, hasGuestEnded: saved.HasGuestEnded, isGuestReset: saved.IsGuestReset,
 			received: saved.Inbound, receivedOffset: saved.ReceivedOffset, undeliveredCount: len(saved.Inbound), peerState: saved.PeerState,
-			isGuestGone: saved.FileId == 0,
+			isGuestGone: saved.FileId == 0, isIPv6: saved.IsIpv6,
 			// A connection that has carried nothing can be made again. Its first message is the one that waited for this checkpoint.
 			isOpen: saved.SentOffset > 0 || saved.ReceivedOffset > 0 || saved.PeerState != vnetpb.OutboundConnection_PEER_STATE_OPEN ||
 				saved.HasGuestEnded && len(saved.Unsent) == 0,
@@ -120,7 +120,11 @@ func (o *Outbound) restore(guestPID int, connections []*vnetpb.OutboundConnectio
 		// Socket IDs have 32 bits, so this key of a closed socket is none of them.
 		fileID := saved.ConnectionId | 1<<63
 		if saved.FileId != 0 {
-			guestEnd, err := restoreNativeSocket(guestPID, &vnetpb.NativeSocket{Family: unix.AF_INET, Type: unix.SOCK_STREAM, Options: saved.Options})
+			description := &vnetpb.NativeSocket{Family: unix.AF_INET, Type: unix.SOCK_STREAM, Options: saved.Options}
+			if saved.IsIpv6 {
+				description.Family = unix.AF_INET6
+			}
+			guestEnd, err := restoreNativeSocket(guestPID, description)
 			if err != nil {
 				return sockets, err
 			}

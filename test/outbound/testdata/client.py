@@ -17,8 +17,8 @@ def wait_for_gate(name):
         time.sleep(0.05)
 
 
-def connect(command):
-    connection = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
+def connect(command, address="127.0.0.1"):
+    connection = socket.create_connection((address, int(sys.argv[1])))
     connection.sendall(command + b"\n")
     return connection
 
@@ -39,7 +39,7 @@ full = connect(b"echo")
 full.setblocking(False)
 while sent_count < len(message) and select.select([], [full], [], 1)[1]:
     sent_count += full.send(memoryview(message)[sent_count:])
-ended, reset, half_closed, idle = connect(b"end"), connect(b"reset"), connect(b"hold"), connect(b"echo")
+ended, reset, half_closed, idle = connect(b"end"), connect(b"reset"), connect(b"hold"), connect(b"echo", "::ffff:127.0.0.1")
 half_closed.shutdown(socket.SHUT_WR)
 for connection in ended, reset, half_closed:
     select.select([connection], [], [])
@@ -55,7 +55,7 @@ print("reset:", *read_all(reset))
 connect(b"release").close()
 print("half-closed:", *read_all(half_closed))
 idle.sendall(b"ping")
-print("idle:", idle.recv(4), idle.getpeername()[1] == int(sys.argv[1]))
+print("idle:", idle.recv(4), idle.getpeername()[:2] == ("::ffff:127.0.0.1", int(sys.argv[1])))
 wait_for_gate("restarted")
 
 print("after the restart:", *read_all(idle))
