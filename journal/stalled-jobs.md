@@ -40,6 +40,9 @@ A CPU that is slower for no visible reason still looks like a phase, and a phase
 
 The last column is computed from the same runs. Neither quiet period had any unexplained time.
 
+Noise that began seconds after a job's first step was missed: a run on 256 machines reported 3.2 s of it, beside the detector's 71 s. The likely cause is that the seconds before its detection had become the quiet rate.
+Now the detector's estimate is a lower bound until there are 20 quiet seconds, and three faster windows in a row revise a slow start. Unit tests cover both; that run was not repeated.
+
 ## Stacks
 
 Hosts need no debugger: `.eh_frame` is in the rank's memory, and interpreting it takes 300 lines. The first version read the symbols in the agent. An agent that opened a program on its own FUSE mount

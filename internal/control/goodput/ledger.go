@@ -18,6 +18,8 @@ const (
 	periodQuietSeconds = 120
 	maxPeriodSeconds   = 1200
 	minQuietSeconds    = 2
+	// Less than trustedQuietSeconds at a job's start may be the time that the detector took to find noise that was already there.
+	trustedQuietSeconds = 20
 	// A rank that computes for this long without an MPI call, as when it initializes its fields, hides
 	// the job's progress.
 	maxCallGap = time.Second
@@ -168,7 +170,8 @@ func (l *Ledger) Add(interval Interval) {
 	sum.seconds += seconds
 	sum.stallSeconds += stallSeconds
 	if interval.Activity == Quiet {
-		lostSeconds := min(l.slowdowns.add(seconds, len(l.ranks)), sum.seconds)
+		isFirstPeriod := l.quietRate == 0
+		lostSeconds := min(l.slowdowns.add(seconds, len(l.ranks), isFirstPeriod), sum.seconds)
 		sum.seconds -= lostSeconds
 		l.closed.UnexplainedSeconds += lostSeconds
 	}
@@ -196,6 +199,9 @@ func (l *Ledger) computeLoss(activity Activity) float64 {
 	// Noise that lasts for a whole period may have slowed the quiet rate of the previous one too.
 	if rate == 0 || activity == Noise && l.totals[Quiet].seconds < minQuietSeconds {
 		return t.pauseSeconds + t.stallSeconds
+	}
+	if l.totals[Quiet].seconds < trustedQuietSeconds && l.quietRate == 0 {
+		return max(t.pauseSeconds+t.stallSeconds, t.seconds-t.callCount/rate)
 	}
 	return max(t.pauseSeconds, t.seconds-t.callCount/rate)
 }

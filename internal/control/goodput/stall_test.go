@@ -33,6 +33,20 @@ func (j *job) runSteps(duration, computeTime, waitTime time.Duration) {
 	}
 }
 
+func TestSlowStartIsLostOnceTheJobRunsFaster(t *testing.T) {
+	j := newJob()
+	j.runSteps(40*time.Second, 8*time.Millisecond, 42*time.Millisecond)
+	j.runSteps(20*time.Second, 8*time.Millisecond, 2*time.Millisecond)
+	checkAccount(t, j, &gangpb.TimeAccount{ProductiveSeconds: 28, UnexplainedSeconds: 32})
+}
+
+func TestNoiseFromTheStartIsNotTheQuietRate(t *testing.T) {
+	j, slowed := newJob(), behavior{speed: 0.4, mpiShare: 0.6}
+	j.run(5*time.Second, Interval{}, slowed)
+	j.run(100*time.Second, Interval{Activity: Noise, StallShare: 0.6}, slowed)
+	checkAccount(t, j, &gangpb.TimeAccount{ProductiveSeconds: 45, StragglerSeconds: 60})
+}
+
 func TestLongerWaitsForTheSameComputationAreLost(t *testing.T) {
 	const millisecond = time.Millisecond
 	j := newJob()

@@ -16,6 +16,8 @@ const (
 	// A window whose computing share is within shareTolerance of its phase's is normal.
 	shareTolerance = 0.1
 	maxPhaseCount  = 16
+	// A job that was slow from its start shows that by fasterWindowCount windows in a row whose share is fasterRatio times as high.
+	fasterRatio, fasterWindowCount = 1.25, 3
 )
 
 // window is a span of quiet time. All fields but seconds are sums over the ranks' samples.
@@ -29,6 +31,30 @@ type phase struct {
 	computeSecondsPerCall float64
 	// computeShare is the mean share of time outside MPI in the phase's normal windows, which have seconds.
 	computeShare, seconds float64
+	// fasterCount counts the latest windows in a row that exceeded fasterRatio, and fasterShare is their lowest share.
+	fasterCount int
+	fasterShare float64
+}
+
+// addWindow takes a window of this phase, and returns the time that it shows to be lost.
+func (p *phase) addWindow(w phase, mayRevise bool) (lostSeconds float64) {
+	ratio := w.computeShare / p.computeShare
+	if mayRevise && ratio > fasterRatio {
+		if p.fasterCount++; p.fasterCount == 1 || w.computeShare < p.fasterShare {
+			p.fasterShare = w.computeShare
+		}
+		if p.fasterCount == fasterWindowCount {
+			lostSeconds = p.seconds * (1 - p.computeShare/p.fasterShare)
+			p.computeShare, p.seconds, p.fasterCount = p.fasterShare, p.seconds-lostSeconds+w.seconds, 0
+		}
+		return lostSeconds
+	}
+	if p.fasterCount = 0; ratio < 1-shareTolerance {
+		return w.seconds * (1 - ratio)
+	}
+	p.seconds += w.seconds
+	p.computeShare += (w.computeShare - p.computeShare) * w.seconds / min(p.seconds, maxPeriodSeconds)
+	return 0
 }
 
 // slowdownMeter finds the part of the quiet time that was lost.
@@ -46,8 +72,8 @@ func (m *slowdownMeter) observe(seconds, mpiShare, directoryShare float64, callC
 	m.open.stepCount += float64(max(stepCount, 0))
 }
 
-// add takes quiet time. When a window ends, it returns that window's loss.
-func (m *slowdownMeter) add(seconds float64, rankCount int) (lostSeconds float64) {
+// add takes quiet time. When a window ends, it returns that window's loss or, with mayRevise, that of earlier ones.
+func (m *slowdownMeter) add(seconds float64, rankCount int, mayRevise bool) (lostSeconds float64) {
 	m.open.seconds += seconds
 	w := m.open
 	if w.seconds < minWindowSeconds || w.stepCount < minWindowStepCount*float64(rankCount) && w.seconds < maxWindowSeconds {
@@ -56,20 +82,14 @@ func (m *slowdownMeter) add(seconds float64, rankCount int) (lostSeconds float64
 	if m.open = (window{}); w.callCount == 0 || w.computeSeconds <= 0 || w.stepCount < 2*float64(rankCount) {
 		return 0
 	}
-	current := phase{w.computeSeconds / w.callCount, w.computeSeconds / w.sampledSeconds, w.seconds}
+	current := phase{computeSecondsPerCall: w.computeSeconds / w.callCount, computeShare: w.computeSeconds / w.sampledSeconds, seconds: w.seconds}
 	index := slices.IndexFunc(m.phases, func(known phase) bool {
 		return math.Abs(math.Log(current.computeSecondsPerCall/known.computeSecondsPerCall)) < phaseTolerance
 	})
 	if index >= 0 {
 		known := m.phases[index]
-		switch ratio := current.computeShare / known.computeShare; {
-		case ratio < 1-shareTolerance:
-			current, lostSeconds = known, w.seconds*(1-ratio)
-		default:
-			known.seconds += w.seconds
-			known.computeShare += (current.computeShare - known.computeShare) * w.seconds / min(known.seconds, maxPeriodSeconds)
-			current = known
-		}
+		lostSeconds = known.addWindow(current, mayRevise)
+		current = known
 		m.phases = slices.Delete(m.phases, index, index+1)
 	}
 	m.phases = append(m.phases[max(len(m.phases)+1-maxPhaseCount, 0):], current)
