@@ -14,6 +14,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/cadence"
 	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/base/timedcall"
 	"github.com/gang-cluster/gang/internal/control/coordinator"
 	"github.com/gang-cluster/gang/internal/storage/joblog"
 )
@@ -56,6 +57,7 @@ type Driver struct {
 	watches map[string]context.CancelFunc
 	// unconfirmedLogSize is the size of the log at the previous confirmation.
 	unconfirmedLogSize uint64
+	logCall            timedcall.Call[uint64]
 }
 
 // Start starts the incarnation in config.Job.
@@ -180,8 +182,21 @@ func (d *Driver) perform(effects coordinator.Effects) {
 	}
 	if effects.OutputConfirmed {
 		if log := d.config.GetLog(); log != nil {
-			log.Publish(d.unconfirmedLogSize)
-			d.unconfirmedLogSize = log.GetSize()
+			d.publishOutput(log)
 		}
+	}
+}
+
+// publishOutput gives up after logTimeout, because an append that hangs on the disk locks the log. A coordinator that
+// waited for it would also block its agent's directives and heartbeats.
+func (d *Driver) publishOutput(log *joblog.Log) {
+	const logTimeout = 100 * time.Millisecond
+	confirmedSize := d.unconfirmedLogSize
+	size, hasEnded := d.logCall.Run(logTimeout, func() uint64 {
+		log.Publish(confirmedSize)
+		return log.GetSize()
+	})
+	if hasEnded {
+		d.unconfirmedLogSize = size
 	}
 }
