@@ -27,9 +27,10 @@ const (
 	congestionDivisor = 4
 
 	linkMeasurementTimeout = 10 * time.Second
+	linkRetryDelay         = 5 * time.Second
 	// A host that passes is not examined again for minExaminationInterval, which doubles up to maxExaminationInterval
-	// while it stays a nominee. A faulty one is examined every faultyExaminationInterval.
-	minExaminationInterval    = 5 * time.Second
+	// while it stays a nominee, unless its paths get worse. A faulty one is examined every faultyExaminationInterval.
+	minExaminationInterval    = 15 * time.Second
 	maxExaminationInterval    = 10 * time.Minute
 	faultyExaminationInterval = 15 * time.Second
 	// faultConfirmationCount examinations in a row, each with other reference hosts if there are any, make a fault.
@@ -47,6 +48,24 @@ type linkEvidence struct {
 	passCount    int
 	examinedAt   time.Duration
 	nextAt       time.Duration
+	// excused combines the nominations for which it was examined since its last fault.
+	excused nomination
+}
+
+// nomination sums up the bad paths that end at one host. Late receivers make paths look slow too, because they delay
+// their acknowledgments.
+type nomination struct {
+	pathCount int
+	// lossRatio and secondsPerByte are those of the worst path.
+	lossRatio, secondsPerByte float64
+}
+
+func (n nomination) merge(other nomination) nomination {
+	return nomination{n.pathCount + other.pathCount, max(n.lossRatio, other.lossRatio), max(n.secondsPerByte, other.secondsPerByte)}
+}
+
+func (n nomination) isFarWorseThan(other nomination) bool {
+	return n.lossRatio > 2*other.lossRatio || n.secondsPerByte > 2*other.secondsPerByte
 }
 
 // linkSurvey is the cluster's one examination in progress.
@@ -73,22 +92,35 @@ func (c *Core) surveyLinks() {
 		return
 	}
 	c.linkSurvey.nominateAt = c.uptime + reconcileInterval/2
-	badPathCounts := c.countBadPaths()
+	nominations := c.nominateHosts()
 	nominees := slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool {
-		isDoubted := badPathCounts[h.name] > 0 || h.health.link.failureCount > 0 || h.getQuarantinePolicy().kind == gangpb.FaultLink
-		return !isDoubted || !h.isLive() || c.uptime < h.health.link.nextAt
+		link, current := &h.health.link, nominations[h.name]
+		isDoubted := current.pathCount > 0 || link.failureCount > 0 || h.getQuarantinePolicy().kind == gangpb.FaultLink
+		isDue := c.uptime >= link.nextAt || link.isCleared && current.isFarWorseThan(link.excused)
+		return !isDoubted || !isDue || !h.isLive()
 	})
 	if len(nominees) == 0 {
 		return
 	}
-	nominee := slices.MaxFunc(nominees, func(a, b *host) int { return cmp.Compare(badPathCounts[a.name], badPathCounts[b.name]) })
-	if first, second := c.selectReferenceHosts(nominee, badPathCounts); second != nil {
+	nominee := slices.MaxFunc(nominees, func(a, b *host) int {
+		first, second := nominations[a.name], nominations[b.name]
+		return cmp.Or(
+			cmp.Compare(min(a.health.link.failureCount, 1), min(b.health.link.failureCount, 1)), cmp.Compare(first.lossRatio, second.lossRatio),
+			cmp.Compare(first.pathCount, second.pathCount), cmp.Compare(first.secondsPerByte, second.secondsPerByte),
+		)
+	})
+	if first, second := c.selectReferenceHosts(nominee, nominations); second != nil {
+		link := &nominee.health.link
+		if c.uptime-link.examinedAt > 2*maxExaminationInterval {
+			link.passCount, link.excused = 0, nomination{}
+		}
+		link.excused = link.excused.merge(nominations[nominee.name])
 		c.examineLink(nominee, first, second)
 	}
 }
 
-// countBadPaths returns, by host name, how many lossy or slow paths end there.
-func (c *Core) countBadPaths() map[string]int {
+// nominateHosts returns, by host name, the lossy or slow paths that end there.
+func (c *Core) nominateHosts() map[string]nomination {
 	var rates []float64
 	for _, h := range c.hosts {
 		for _, path := range h.health.reported.GetStreamPaths() {
@@ -97,22 +129,29 @@ func (c *Core) countBadPaths() map[string]int {
 		}
 	}
 	slices.Sort(rates)
-	counts := map[string]int{}
+	nominations := map[string]nomination{}
 	for _, h := range c.hosts {
 		for _, path := range h.health.reported.GetStreamPaths() {
 			expected := max(h.health.link.peakBytesPerSecond, rates[len(rates)*3/4])
 			isSlow := path.GetBusyRatio() >= minBusyRatio && path.GetBytesPerSecond() > 0 && path.GetBytesPerSecond()*slowRateDivisor < expected
-			if h.isLive() && (isSlow || path.GetLossRatio() >= minLossRatio) {
-				counts[h.name]++
-				counts[path.GetPeer()]++
+			bad := nomination{pathCount: 1}
+			if isSlow {
+				bad.secondsPerByte = 1 / path.GetBytesPerSecond()
+			}
+			if path.GetLossRatio() >= minLossRatio {
+				bad.lossRatio = path.GetLossRatio()
+			}
+			if h.isLive() && (isSlow || bad.lossRatio > 0) {
+				nominations[h.name] = nominations[h.name].merge(bad)
+				nominations[path.GetPeer()] = nominations[path.GetPeer()].merge(bad)
 			}
 		}
 	}
-	return counts
+	return nominations
 }
 
 // selectReferenceHosts prefers hosts of the nominee's rack, whose paths cross the same switches, and then hosts without ranks.
-func (c *Core) selectReferenceHosts(nominee *host, badPathCounts map[string]int) (first, second *host) {
+func (c *Core) selectReferenceHosts(nominee *host, nominations map[string]nomination) (first, second *host) {
 	offset := c.linkSurvey.examinationCount % len(c.hosts)
 	candidates := slices.DeleteFunc(slices.Concat(c.hosts[offset:], c.hosts[:offset]), func(h *host) bool {
 		return h == nominee || !h.isLive() || h.isStopping() || len(h.listLinkFaults()) > 0
@@ -121,7 +160,7 @@ func (c *Core) selectReferenceHosts(nominee *host, badPathCounts map[string]int)
 		return nil, nil
 	}
 	getCost := func(h *host) (cost int) {
-		for _, isWorse := range []bool{c.getRack(h.name) != c.getRack(nominee.name), badPathCounts[h.name] > 0, h.used.CPUs > 0} {
+		for _, isWorse := range []bool{c.getRack(h.name) != c.getRack(nominee.name), nominations[h.name].pathCount > 0, h.used.CPUs > 0} {
 			if cost *= 2; isWorse {
 				cost++
 			}
@@ -145,7 +184,7 @@ func (c *Core) examineLink(nominee, first, second *host) {
 			c.linkSurvey.call = 0
 			switch measurements = append(measurements, result.Link); {
 			case result.Err != nil:
-				nominee.health.link.nextAt = c.uptime + minExaminationInterval
+				nominee.health.link.nextAt = c.uptime + linkRetryDelay
 			case len(measurements) < len(paths):
 				measureNext()
 			default:
@@ -172,9 +211,6 @@ func judgeLink(verb string, measured, reference *gangpb.LinkMeasurement) string 
 // recordExamination takes the result of judgeLink.
 func (c *Core) recordExamination(h *host, defect string) {
 	link := &h.health.link
-	if c.uptime-link.examinedAt > 2*maxExaminationInterval {
-		link.passCount = 0
-	}
 	link.examinedAt, link.isCleared, c.linkSurvey.nominateAt = c.uptime, defect == "", 0
 	c.requestReconcile()
 	if link.isCleared {
@@ -183,8 +219,9 @@ func (c *Core) recordExamination(h *host, defect string) {
 		link.passCount++
 		return
 	}
+	link.nextAt = c.uptime
 	if link.failureCount++; link.failureCount >= faultConfirmationCount || h.isQuarantined() {
-		link.fault, link.passCount = &gangpb.HostFault{Kind: gangpb.FaultLink, Reason: defect}, 0
+		link.fault, link.passCount, link.excused = &gangpb.HostFault{Kind: gangpb.FaultLink, Reason: defect}, 0, nomination{}
 		link.nextAt = c.uptime + faultyExaminationInterval
 	}
 }

@@ -345,6 +345,11 @@ func TestLinkIsQuarantinedOnlyIfItsMeasurementIsWorseThanOthers(t *testing.T) {
 					t.Errorf("%d measurements in ten minutes, expected at most 50", count)
 				}
 				h.expectEventCount(gangpb.EventHostQuarantined, 0)
+				// Worse paths do not wait for the next examination.
+				h.reportHealth("host-1", &gangpb.HostHealth{StreamPaths: []*gangpb.StreamPath{{Peer: "host-2", LossRatio: 0.2}}})
+				test.measured, test.other = &gangpb.LinkMeasurement{LossRatio: 0.2}, good
+				h.measureLinks(10*time.Second, measure)
+				h.expectQuarantined("host-2")
 				return
 			}
 			h.expectQuarantined("host-2")
