@@ -11,6 +11,9 @@ import (
 const (
 	TemporaryPrefix = ".gang-partial-"
 	RecordPrefix    = ".gang-displaced-"
+	// OriginalPrefix begins the result of GetOriginalName, and AppendRecordPrefix a symbolic link that says what a job has appended to a file.
+	OriginalPrefix     = RecordPrefix + "original-"
+	AppendRecordPrefix = RecordPrefix + "append-"
 )
 
 // IsTransferName reports whether name has one of those prefixes.
@@ -19,7 +22,7 @@ func IsTransferName(name string) bool {
 }
 
 // GetOriginalName returns the name of the hard link that keeps the version at jobPath of a live base, after the output of the job with
-// inputID has replaced or removed it. It is in the directory of jobPath or, if the job removed that, in the nearest ancestor that stays.
+// inputID has replaced or removed it. It is in the directory of jobPath or, if a job removed that, in the nearest ancestor that stays.
 func GetOriginalName(inputID, jobPath string) string {
-	return fmt.Sprintf("%soriginal-%016x", RecordPrefix, xxh3.HashString(inputID+"/"+jobPath))
+	return fmt.Sprintf("%s%016x", OriginalPrefix, xxh3.HashString(inputID+"/"+jobPath))
 }

@@ -94,6 +94,12 @@ func (a *applier) listReversions() (reversions []*jobfspb.Record_Update) {
 	for _, update := range a.changes.Updates {
 		delete(earlierUpdates, string(update.Input.Path))
 	}
+	// A file that has replaced the input has its own attributes, also if an earlier publication wrote it.
+	for _, entry := range a.changes.Entries {
+		if !dirformat.IsDirectory(entry.Mode) {
+			delete(earlierUpdates, string(entry.Path))
+		}
+	}
 	for name, updates := range earlierUpdates {
 		info := a.statWithoutLinks(name)
 		if info != nil && slices.ContainsFunc(updates, func(update *jobfspb.Record_Update) bool { return fs.FileMode(update.Mode).Perm() == info.Mode().Perm() }) {

@@ -1,8 +1,12 @@
 package transfer
 
 import (
+	"errors"
+	"io/fs"
 	"path"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
@@ -74,7 +78,12 @@ func (a *applier) needsOriginal(input *jobfspb.Entry) bool {
 		return false
 	}
 	info := a.statWithoutLinks(name)
-	return info != nil && a.resemblesInput(input, name, info)
+	if info == nil || a.resemblesInput(input, name, info) {
+		return info != nil
+	}
+	// A file to which an earlier transfer has appended still begins with the input.
+	_, isAppended := appendTarget{applier: a, localPath: name}.loadRecord(info.Sys().(*syscall.Stat_t).Ino)
+	return isAppended && info.Mode().IsRegular() && uint64(info.Size()) >= input.Size
 }
 
 // keepOriginals ignores errors: a resume that lacks an original fails, and names it.
@@ -86,11 +95,30 @@ func (a *applier) keepOriginals(links map[string]string) {
 	}
 }
 
+// vacateDirectory precedes the removal of localDirectory. If only the records of transfers are left in it, which no job sees, it
+// moves the originals among them to the parent, where a resume of their job finds them too. The records of appends have lost their files.
+func (a *applier) vacateDirectory(localDirectory string) {
+	names := a.root.listNames(localDirectory)
+	if slices.ContainsFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, dirformat.OriginalPrefix) && !strings.HasPrefix(name, dirformat.AppendRecordPrefix)
+	}) {
+		return
+	}
+	for _, name := range names {
+		recordPath := path.Join(localDirectory, name)
+		if strings.HasPrefix(name, dirformat.AppendRecordPrefix) || errors.Is(a.root.renameExclusively(recordPath, path.Join(path.Dir(localDirectory), name)), fs.ErrExist) {
+			_ = a.root.Remove(recordPath) // The removal of the directory reports a failure.
+		}
+	}
+}
+
 // removeOriginals follows the final transfer.
 func (a *applier) removeOriginals() {
 	for linkPath := range a.record.originals {
-		if dirformat.IsTransferName(path.Base(linkPath)) {
-			_ = a.root.Remove(linkPath)
+		// vacateDirectory may have moved it to an ancestor.
+		for directory, name := linkPath, path.Base(linkPath); directory != path.Dir(directory) && strings.HasPrefix(name, dirformat.OriginalPrefix); {
+			directory = path.Dir(directory)
+			_ = a.root.Remove(path.Join(directory, name))
 		}
 	}
 }

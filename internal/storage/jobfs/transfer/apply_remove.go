@@ -192,6 +192,9 @@ func (a *applier) removeVersion(localPath string, expected fs.FileInfo) error {
 	if err := a.lease.checkValidity(); err != nil {
 		return err
 	}
+	if expected.IsDir() {
+		a.vacateDirectory(localPath)
+	}
 	if a.removalDirectory == "" {
 		return a.root.removeWithType(localPath, expected.IsDir())
 	}
