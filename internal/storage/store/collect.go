@@ -74,6 +74,8 @@ func (s *Store) CollectJob(jobID string) {
 }
 
 func (s *Store) collect() {
+	usedBytes, freeBytes := s.GetUsage()
+	s.isSpaceScarce.Store(freeBytes < usedBytes)
 	for _, l := range s.listLineages() {
 		l.collect()
 	}
@@ -96,12 +98,13 @@ func (s *Store) wasDiskFullRecently() bool {
 }
 
 // collect sweeps the lineage if a third of its disk use may be garbage. A sweep reads all nodes, so
-// this threshold keeps its amortized cost proportional to the bytes written.
+// this threshold keeps its amortized cost proportional to the bytes written. It does not apply if
+// the garbage could take the space that the next save needs.
 func (l *lineage) collect() {
 	l.sweepMu.Lock()
 	defer l.sweepMu.Unlock()
 	liveBytes, hasGarbage := l.takeGarbageEstimate()
-	if !hasGarbage || (!l.store.wasDiskFullRecently() && l.measureDiskUse() < liveBytes+liveBytes/2) {
+	if !hasGarbage || (!l.store.wasDiskFullRecently() && !l.store.isSpaceScarce.Load() && l.measureDiskUse() < liveBytes+liveBytes/2) {
 		return
 	}
 	sweep := newSweep(l)

@@ -18,3 +18,17 @@ func TestDeferredCollectionRunsAfterResume(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 }
+
+func TestScarceSpaceCollectsAnAbandonedImage(t *testing.T) {
+	for capacity, isCollected := range map[int64]bool{64 * mebibyte: false, 15 * mebibyte: true} {
+		host := startHost(t)
+		host.disk.SetCapacity(capacity)
+		base := host.writeDense(t, 8*mebibyte)
+		host.sweep()
+		host.diskFullTime.Store(nil)
+		host.write(t, base, "", change{data: generateData(newRandom(2), 2*mebibyte)}).Close()
+		if usedBytes := host.getUsedBytes(); usedBytes < 9*mebibyte != isCollected {
+			t.Errorf("the store uses %d of %d bytes, expected isCollected=%v", usedBytes, capacity, isCollected)
+		}
+	}
+}

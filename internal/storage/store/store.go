@@ -65,6 +65,8 @@ type Store struct {
 	collectionWakeup chan struct{}
 	// defaultTransfers holds, by class, the transfer of all replies and of all contexts without one.
 	defaultTransfers map[pacing.Class]*pacing.Transfer
+	// isSpaceScarce is set if the store took more than the free space at the latest collection.
+	isSpaceScarce atomic.Bool
 	// deferralCount counts the calls of DeferCollection that are in force.
 	deferralCount atomic.Int64
 	// diskFullTime is the time of the latest write that found the disk full, or nil.
