@@ -127,8 +127,17 @@ func (c *Core) buildTaskView(j *job) *gangpb.Job {
 		Id: view.GetId(), Spec: view.GetSpec(), Owner: view.GetOwner(), State: view.GetState(),
 		SubmitTime: view.GetSubmitTime(), IsResumable: view.GetIsResumable(), FollowsUnconfirmedOutput: view.GetFollowsUnconfirmedOutput(),
 		UnconfirmedOutputTime: view.GetUnconfirmedOutputTime(), MayHaveNewerOutput: view.GetMayHaveNewerOutput(),
-		Checkpoint: checkpoint, SharedInputs: view.GetSharedInputs(), Addresses: view.GetAddresses(),
+		Checkpoint: checkpoint, SharedInputs: view.GetSharedInputs(), Addresses: view.GetAddresses(), HasUnfetchedOutput: view.GetHasUnfetchedOutput(),
+		RetainedCheckpoint: abbreviateToCutTime(view.GetRetainedCheckpoint()), PreOomCheckpoint: abbreviateToCutTime(view.GetPreOomCheckpoint()),
 	}
+}
+
+// abbreviateToCutTime keeps what a transfer needs to know of a checkpoint from which the job may resume.
+func abbreviateToCutTime(checkpoint *gangpb.Checkpoint) *gangpb.Checkpoint {
+	if checkpoint == nil {
+		return nil
+	}
+	return &gangpb.Checkpoint{CutTime: checkpoint.GetCutTime()}
 }
 
 func (c *Core) buildBaseView(j *job) *gangpb.Job {

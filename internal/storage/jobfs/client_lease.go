@@ -91,7 +91,7 @@ func (c *connection) getLease(inode uint64) (lease leasedInode) {
 	return lease
 }
 
-// lookUpLeased resolves name from the cache. If isKnown is true, nil attributes mean that it is absent.
+// lookUpLeased resolves name from the cache. If isKnown is true, nil attributes mean that it is absent, unless a live base has got it since.
 func (c *connection) lookUpLeased(directory uint64, name []byte, isSuperuser bool) (attributes *jobfspb.Attributes, isKnown bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -103,7 +103,7 @@ func (c *connection) lookUpLeased(directory uint64, name []byte, isSuperuser boo
 		return nil, false
 	}
 	inode, isKnown := parent.entries[string(name)]
-	if child := c.leases.inodes[inode]; child != nil {
+	if child := c.leases.inodes[inode]; child != nil && (child.attributes.Base == nil || !dirformat.IsDirectory(child.attributes.Mode)) {
 		return child.attributes, true
 	}
 	return nil, (isKnown || parent.hasAllEntries && dirformat.IsValidName(name)) && inode == 0

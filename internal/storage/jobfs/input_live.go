@@ -7,13 +7,24 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
 // A successor may start before or after the output of its ancestors is written to a live base. So it has their
 // files as inputs, and whiteouts for every version that they have replaced or removed.
+
+// dropLiveChanges removes the changes in the roots that have a live base.
+func (h *chainHistory) dropLiveChanges(roots []transfer.Root) {
+	maps.DeleteFunc(h.paths, func(name string, _ *pathChange) bool {
+		return dirformat.IsOutside(name) && slices.ContainsFunc(roots, func(root transfer.Root) bool {
+			return root.HasLiveBase && pathname.IsWithin(dirformat.GetTruePath("", name), root.Path)
+		})
+	})
+}
 
 // findLiveDirectory returns the directory at name, if it has a live base. It creates one that the upload has left to the base.
 func (m *mergedInput) findLiveDirectory(name string) *mergedPath {

@@ -29,6 +29,8 @@ type Overlay struct {
 	Subdirectory string
 	// WorkingDirectory and OutputDirectory are the job's.
 	WorkingDirectory, OutputDirectory string
+	// IsWritten means that the job's output is at its true paths. The new job then finds it in its live bases, with any later change.
+	IsWritten bool
 }
 
 // OverlayOptions configures OverlayInput.
@@ -54,7 +56,11 @@ func OverlayInput(ctx context.Context, input sparse.Reader, overlays []Overlay, 
 			if err != nil {
 				return err
 			}
-			return history.mergeHistory(buildOverlayHistory(source, upload, overlay, options))
+			changes := buildOverlayHistory(source, upload, overlay, options)
+			if overlay.IsWritten {
+				changes.dropLiveChanges(options.Roots)
+			}
+			return history.mergeHistory(changes)
 		})
 		if err != nil {
 			return err

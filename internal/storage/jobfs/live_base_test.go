@@ -159,8 +159,7 @@ func TestConcurrentJobsAppendOnceAndConflictByName(t *testing.T) {
 	var mounts []testMount
 	for index, j := range jobs {
 		mounts = append(mounts, j.mount(0, 0))
-		mounts[index].runScript(t, "echo same >>log; set -C; : >lock")
-		mounts[index].writeText("counter", strings.Repeat("1", index+2))
+		mounts[index].runScript(t, "echo same >>log; echo same >>new-log; echo $(($(cat counter) + 1)) >counter; echo equal >settings; set -C; : >lock")
 		j.checkpoint(mounts[index])
 	}
 	expectEqual(t, "the first job's warnings", len(jobs[0].writeLiveOutput(false).Warnings), 0)
@@ -168,12 +167,13 @@ func TestConcurrentJobsAppendOnceAndConflictByName(t *testing.T) {
 	if len(warnings) != 2 || !transfer.IsConflict(warnings[0]) || !transfer.IsConflict(warnings[1]) || !strings.Contains(warnings[0]+warnings[1], `"lock"`) {
 		t.Fatalf("warnings %q, expected conflicts for counter and lock", warnings)
 	}
-	mounts[0].runScript(t, "echo later >>log")
+	mounts[0].runScript(t, "echo later >>log; echo later >>new-log")
 	jobs[0].checkpoint(mounts[0])
 	for _, j := range []*testJob{jobs[0], jobs[1], jobs[0]} {
 		j.writeLiveOutput(true)
 	}
 	expectEqual(t, "the log", string(must(os.ReadFile(base+"/log"))), "start\nsame\nsame\nlater\n")
+	expectEqual(t, "the log that the jobs created", string(must(os.ReadFile(base+"/new-log"))), "same\nsame\nlater\n")
 }
 
 func TestSuccessorSeesItsPredecessorInALiveBase(t *testing.T) {
@@ -193,4 +193,30 @@ func TestSuccessorSeesItsPredecessorInALiveBase(t *testing.T) {
 		mount = second.mount(0, 0)
 		expectEqual(t, "the successor's view", mount.runScript(t, "rm out/result; ls -R; cat changed"), ".: changed deep out ./deep: dir ./deep/dir: kept ./out: new")
 	}
+}
+
+func TestSuccessorSeesAnEditOfAWrittenOutput(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"run/data": "-> ../data", "data/settings": "old"})
+	layout := must(transfer.FindRoots(context.Background(), base+"/run", transfer.RootRequest{IsShared: func(string) bool { return true }}, transfer.PackOptions{}))
+	startRootJob := func() *testJob {
+		j, writer := startJob(t, t.TempDir()), sparsetest.NewWriter(nil)
+		var stream bytes.Buffer
+		check(transfer.PackInput(context.Background(), base+"/run", &stream, transfer.PackOptions{Roots: layout.Roots}))
+		check(ImportInput(context.Background(), &stream, writer, 0))
+		j.image, j.roots = writer.Finish(), layout.Roots
+		j.restart()
+		return j
+	}
+	first, name := startRootJob(), filepath.Join(".gang-roots", base, "data/settings")
+	mount := first.mount(0, 0)
+	mount.writeText(name, "first")
+	first.checkpoint(mount)
+	first.applyOutput(base + "/run")
+	runOnHost(base, "grep -q first data/settings; printf edited >data/settings")
+	second, writer := startRootJob(), sparsetest.NewWriter(nil)
+	overlay := Overlay{ReadImage: func(read func(sparse.Reader) error) error { return read(first.mergeImages()) }, WorkingDirectory: base + "/run", OutputDirectory: base + "/run", IsWritten: true}
+	check(OverlayInput(context.Background(), second.image, []Overlay{overlay}, writer, OverlayOptions{WorkingDirectory: base + "/run", Roots: layout.Roots}))
+	second.image = writer.Finish()
+	second.restart()
+	expectEqual(t, "the successor's version", second.mount(0, 0).readText(name), "edited")
 }

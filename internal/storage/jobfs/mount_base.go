@@ -5,9 +5,13 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
@@ -78,6 +82,26 @@ func (m *Mount) confirmOnHost(leased *jobfspb.Attributes, use func(*jobfspb.Attr
 			askServer()
 		}
 	}()
+}
+
+// confirmAbsence answers the lookup of a name that the job does not have, unless this host's base has it now.
+func (m *Mount) confirmAbsence(request fusedev.Request, name []byte, askServer func()) {
+	switch directory, reader := m.connection.getLease(request.NodeId).attributes, m.client.config.Base; {
+	case directory != nil && directory.Base == nil:
+		request.ReplyStatus(unix.ENOENT)
+	case directory == nil || reader == nil:
+		askServer()
+	default:
+		go func() {
+			// Only the server knows where the base is if this host lacks the directory.
+			statuses, err := reader.Stat(m.ctx, string(directory.Base.Path), path.Join(string(directory.Base.Path), string(name)))
+			if err == nil && statuses[0] != nil && isSameBaseFile(directory.Base, statuses[0]) && statuses[1] == nil {
+				request.ReplyStatus(unix.ENOENT)
+			} else {
+				askServer()
+			}
+		}()
+	}
 }
 
 // readFromBase answers read and releases its transfer slot. It may wait for the host's file system.

@@ -119,7 +119,7 @@ func (m *Mount) createFile(request fusedev.Request, message []byte) {
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_Create{Create: &jobfspb.Create{
 		Name: name, Mode: unix.S_IFREG | input.Mode&^unix.S_IFMT,
-		Open: convertOpenFlags(input.Flags), AllowExisting: input.Flags&unix.O_EXCL == 0,
+		Open: convertOpenFlags(input.Flags), AllowExisting: input.Flags&unix.O_EXCL == 0, IsForAppends: input.Flags&(unix.O_APPEND|unix.O_TRUNC|unix.O_EXCL) == unix.O_APPEND,
 	}}
 	replyCreated := func(attributes *jobfspb.Attributes) {
 		fusedev.Reply(request, &fuse.CreateOut{EntryOut: m.convertEntry(attributes), OpenOut: m.addHandle(request, attributes.GetInode(), input.Flags)})

@@ -98,7 +98,7 @@ func (m *Mount) lookUpName(request fusedev.Request, message []byte) {
 	case attributes != nil:
 		reply(attributes)
 	case isKnown:
-		request.ReplyStatus(unix.ENOENT)
+		m.confirmAbsence(request, name, askServer)
 	default:
 		askServer()
 	}

@@ -61,9 +61,10 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 
 // changeFinder compares a tree with the input that it began as.
 type changeFinder struct {
-	importTime int64
-	changes    transfer.Listing
-	files      map[*jobfspb.Entry]*inode
+	importTime   int64
+	hasBaseLocks bool
+	changes      transfer.Listing
+	files        map[*jobfspb.Entry]*inode
 	// firstPaths holds the first listed path of each regular file.
 	firstPaths map[*inode]string
 	// linkedInputs holds an unchanged input for each regular file with several paths.
@@ -82,9 +83,9 @@ type changeOptions struct {
 
 func findChanges(current *tree, manifest *jobfspb.InputManifest, options changeOptions) *changeFinder {
 	f := &changeFinder{
-		importTime: manifest.ImportTime,
-		changes:    transfer.Listing{InputID: manifest.Id},
-		files:      map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
+		importTime: manifest.ImportTime, hasBaseLocks: current.hasBaseLocks,
+		changes: transfer.Listing{InputID: manifest.Id},
+		files:   map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
 		isRestored: map[string]bool{}, linkedInputs: map[*inode]*jobfspb.Entry{}, options: options,
 	}
 	for _, name := range options.restoredInputs {
@@ -152,7 +153,7 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 	case dirformat.IsSymlink(node.mode) || dirformat.IsPipe(node.mode):
 		f.changes.Entries = append(f.changes.Entries, entry)
 	case dirformat.IsRegular(node.mode):
-		if isInput && input.FirstChangeTime != 0 && len(node.links) == 1 && node.live != nil && node.mode == input.Mode {
+		if len(node.links) == 1 && node.live != nil && node.mode&0o600 == 0o600 && (input == nil || isInput && input.FirstChangeTime != 0 && node.mode == input.Mode) {
 			entry.AppendOffset = node.live.AppendOffset
 		}
 		f.addFile(entry, node)
@@ -189,7 +190,8 @@ func (f *changeFinder) visitDirectory(entry *jobfspb.Entry, node *inode, isInput
 
 func (f *changeFinder) addFile(entry *jobfspb.Entry, node *inode) {
 	entry.Size, entry.HardLinkTarget = node.size, []byte(f.firstPaths[node])
-	entry.IsExclusive = node.live.GetIsExclusive()
+	// Two jobs that each add 1 to a counter write equal files.
+	entry.IsExclusive = node.live.GetIsExclusive() || !entry.IsRestoredInput && (entry.ReplacedInput.GetWasRead() || f.hasBaseLocks && node.size > 0)
 	if transfer.HasContents(entry) {
 		f.firstPaths[node], f.files[entry] = string(entry.Path), node
 	}

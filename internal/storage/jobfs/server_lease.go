@@ -149,7 +149,7 @@ func (s *Server) endLease(session *session, node *inode) {
 func (s *Server) grantLease(c *call, node *inode, kind jobfspb.Lease) *jobfspb.InodeState {
 	state := &jobfspb.InodeState{Attributes: node.getAttributes()}
 	sharing := node.getSharing()
-	if c.mount.isRestoring || sharing.isLogFile || node.base != nil && node.children != nil || sharing.recallCount > 0 || time.Now().Before(sharing.contendedUntil) {
+	if c.mount.isRestoring || sharing.isLogFile || sharing.recallCount > 0 || time.Now().Before(sharing.contendedUntil) {
 		return state
 	}
 	var hasMapping bool

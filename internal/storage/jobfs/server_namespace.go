@@ -124,7 +124,11 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 		s.markContentsChanged(c, node, 0, 0, now)
 		if create.Open != nil {
 			s.delegateDirectory(c)
-			return s.openInode(c, node, &jobfspb.Open{Truncate: true, IsWritable: create.Open.IsWritable})
+			err := s.openInode(c, node, &jobfspb.Open{Truncate: true, IsWritable: create.Open.IsWritable})
+			if create.IsForAppends && c.node.base != nil && c.node.children.whiteouts[string(create.Name)] == nil {
+				node.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = new(uint64(0)) })
+			}
+			return err
 		}
 	}
 	return s.describeInode(c, node)

@@ -139,6 +139,9 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 		if err := s.holdBaseFile(c, node); err != nil {
 			return err
 		}
+		if node.base.isOpen() && open.RequiredAccess&unix.R_OK != 0 && !node.live.GetWasRead() {
+			node.updateLiveState(func(live *jobfspb.LiveState) { live.WasRead = true })
+		}
 		return s.describeInode(c, node)
 	}
 	if err := prepareChange(c, node); err != nil {

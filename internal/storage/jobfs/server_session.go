@@ -274,6 +274,7 @@ func (s *Server) dispatchInodeCall(c *call) error {
 	case *jobfspb.Request_GetPath:
 		c.response.Path = c.node.listPathComponents()
 	case *jobfspb.Request_SetLock:
+		s.tree.hasBaseLocks = s.tree.hasBaseLocks || c.node.getParent().base != nil && operation.SetLock.GetLock().GetType() == jobfspb.Lock_TYPE_EXCLUSIVE
 		return s.setLock(c, operation.SetLock)
 	case *jobfspb.Request_GetLock:
 		return s.getLock(c, operation.GetLock)

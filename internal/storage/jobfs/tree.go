@@ -94,6 +94,8 @@ type tree struct {
 	// hasLiveBase means that some directory has had one. baseInputs is jobfspb.Tree.BaseInputs, in which a later entry replaces an earlier one.
 	hasLiveBase bool
 	baseInputs  []*jobfspb.Entry
+	// hasBaseLocks is jobfspb.Tree.HasBaseLocks.
+	hasBaseLocks bool
 	// baseHardLinks is indexed by jobfspb.LiveState.HardLinkKey.
 	baseHardLinks map[uint64]*inode
 	// nestedBases has the inodes that had a base when the server started, and whose directory had none.

@@ -249,7 +249,7 @@ func (t *tree) importLink(entry *link, version *jobfspb.Entry) {
 	t.importDirectory(entry.parent)
 	input := proto.CloneOf(version)
 	input.Path, input.FirstChangeTime = []byte(path.Join(entry.parent.getJobPath(), entry.name)), time.Now().UnixNano()
-	input.SourceSymlinkTarget = input.SymlinkTarget
+	input.SourceSymlinkTarget, input.WasRead = input.SymlinkTarget, entry.child.live.GetWasRead()
 	if !dirformat.IsRegular(input.Mode) {
 		input.Size = 0
 	}
@@ -282,8 +282,8 @@ func (t *tree) beginEntryChange(directory *inode, name string) {
 	}
 	if t.importDirectory(directory); entry != nil {
 		t.importLink(entry, entry.child.describeVersion())
-		if t.hideOwnVersions(directory, name, entry.child); entry.child.live.GetIsExclusive() { // It was a temporary file, not a lock.
-			entry.child.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = false })
+		if t.hideOwnVersions(directory, name, entry.child); entry.child.live != nil { // It was a temporary file, not a lock or a log.
+			entry.child.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive, live.AppendOffset = false, nil })
 		}
 		if entry.child.base != nil && entry.child.children != nil { // The host may have replaced it since the import.
 			fingerprints := []uint64{computeVersionFingerprint(entry.child.describeVersion())}

@@ -15,7 +15,7 @@ import (
 // encode returns an immutable copy of the tree. Unchanged inodes share their records with earlier
 // copies, so the cost is one pointer for each of them.
 func (t *tree) encode() *jobfspb.Tree {
-	saved := &jobfspb.Tree{LastInode: t.lastInode, BaseInputs: slices.Clip(t.baseInputs), Inodes: make([]*jobfspb.Inode, 0, len(t.inodes))}
+	saved := &jobfspb.Tree{LastInode: t.lastInode, BaseInputs: slices.Clip(t.baseInputs), HasBaseLocks: t.hasBaseLocks, Inodes: make([]*jobfspb.Inode, 0, len(t.inodes))}
 	saved.LastSequence, saved.AllPathsSequence = t.lastSequence, t.allPathsSequence
 	for _, node := range t.inodes {
 		// Opening or closing an unlinked inode, or a file of a live base, changes its record without resetting it.
@@ -57,6 +57,7 @@ func writeTree(ctx context.Context, writer sparse.Writer, saved *jobfspb.Tree) e
 
 func decodeTree(saved *jobfspb.Tree) (*tree, error) {
 	t := &tree{inodes: make(map[uint64]*inode, len(saved.Inodes)), lastInode: saved.LastInode, lastSequence: saved.LastSequence, allPathsSequence: saved.AllPathsSequence}
+	t.hasBaseLocks = saved.HasBaseLocks
 	for _, input := range saved.BaseInputs {
 		t.addBaseInput(input)
 	}

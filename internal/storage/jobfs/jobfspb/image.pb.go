@@ -392,7 +392,9 @@ type LiveState struct {
 	// The job created the inode in a live base with O_EXCL.
 	IsExclusive bool `protobuf:"varint,7,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	// With is_saved: a rank has the file mapped, so a restart needs exactly that version.
-	IsMapped      bool `protobuf:"varint,8,opt,name=is_mapped,json=isMapped,proto3" json:"is_mapped,omitempty"`
+	IsMapped bool `protobuf:"varint,8,opt,name=is_mapped,json=isMapped,proto3" json:"is_mapped,omitempty"`
+	// The job has opened the base's file for reading.
+	WasRead       bool `protobuf:"varint,9,opt,name=was_read,json=wasRead,proto3" json:"was_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,13 @@ func (x *LiveState) GetIsExclusive() bool {
 func (x *LiveState) GetIsMapped() bool {
 	if x != nil {
 		return x.IsMapped
+	}
+	return false
+}
+
+func (x *LiveState) GetWasRead() bool {
+	if x != nil {
+		return x.WasRead
 	}
 	return false
 }
@@ -1095,7 +1104,9 @@ type Tree struct {
 	// If not 0, when the job first sent a message to the outside. All its paths are published from then on.
 	AllPathsSequence uint64 `protobuf:"varint,41,opt,name=all_paths_sequence,json=allPathsSequence,proto3" json:"all_paths_sequence,omitempty"`
 	// What the paths of live bases held before the job first changed something at or below them. They extend InputManifest.entries.
-	BaseInputs    []*Entry `protobuf:"bytes,30,rep,name=base_inputs,json=baseInputs,proto3" json:"base_inputs,omitempty"`
+	BaseInputs []*Entry `protobuf:"bytes,30,rep,name=base_inputs,json=baseInputs,proto3" json:"base_inputs,omitempty"`
+	// The job has asked for an exclusive lock on a file in a live base, which did not exclude other jobs.
+	HasBaseLocks  bool `protobuf:"varint,31,opt,name=has_base_locks,json=hasBaseLocks,proto3" json:"has_base_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1183,13 @@ func (x *Tree) GetBaseInputs() []*Entry {
 	return nil
 }
 
+func (x *Tree) GetHasBaseLocks() bool {
+	if x != nil {
+		return x.HasBaseLocks
+	}
+	return false
+}
+
 // Entry describes a path of the input or output directory.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1219,7 +1237,7 @@ type Entry struct {
 	FirstChangeTime int64 `protobuf:"varint,81,opt,name=first_change_time,json=firstChangeTime,proto3" json:"first_change_time,omitempty"`
 	// For an output file in a live base: the job has only appended, from this offset on.
 	AppendOffset *uint64 `protobuf:"varint,82,opt,name=append_offset,json=appendOffset,proto3,oneof" json:"append_offset,omitempty"`
-	// For an output: LiveState.is_exclusive.
+	// For an output: another job's equal version in a live base is a conflict too, because this job relied on being alone.
 	IsExclusive bool `protobuf:"varint,83,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	// For an input directory with a live base: its entries whose names begin with a dot are no output, except at these job paths.
 	HasPrivateDotFiles bool     `protobuf:"varint,84,opt,name=has_private_dot_files,json=hasPrivateDotFiles,proto3" json:"has_private_dot_files,omitempty"`
@@ -1228,8 +1246,10 @@ type Entry struct {
 	BaseIdentity uint64 `protobuf:"fixed64,86,opt,name=base_identity,json=baseIdentity,proto3" json:"base_identity,omitempty"`
 	// For an uploaded directory with a live base: livebase.NameFileSystem of that.
 	BaseFileSystem string `protobuf:"bytes,87,opt,name=base_file_system,json=baseFileSystem,proto3" json:"base_file_system,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For an input that comes from a live base: LiveState.was_read.
+	WasRead       bool `protobuf:"varint,88,opt,name=was_read,json=wasRead,proto3" json:"was_read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -1456,6 +1476,13 @@ func (x *Entry) GetBaseFileSystem() string {
 		return x.BaseFileSystem
 	}
 	return ""
+}
+
+func (x *Entry) GetWasRead() bool {
+	if x != nil {
+		return x.WasRead
+	}
+	return false
 }
 
 // InputManifest describes the input directory. It never changes after the import.
@@ -1755,7 +1782,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\town_times\x18\x03 \x01(\v2\x15.gang.jobfs.TimeRangeR\bownTimes\"5\n" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x10R\x04last\"\xcf\x02\n" +
+	"\x04last\x18\x02 \x01(\x10R\x04last\"\xea\x02\n" +
 	"\tLiveState\x122\n" +
 	"\twhiteouts\x18\x01 \x03(\v2\x14.gang.jobfs.WhiteoutR\twhiteouts\x126\n" +
 	"\vsaved_times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\n" +
@@ -1765,7 +1792,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\tuses_slot\x18\x05 \x01(\bR\busesSlot\x12\x19\n" +
 	"\bis_saved\x18\x06 \x01(\bR\aisSaved\x12!\n" +
 	"\fis_exclusive\x18\a \x01(\bR\visExclusive\x12\x1b\n" +
-	"\tis_mapped\x18\b \x01(\bR\bisMappedB\x10\n" +
+	"\tis_mapped\x18\b \x01(\bR\bisMapped\x12\x19\n" +
+	"\bwas_read\x18\t \x01(\bR\awasReadB\x10\n" +
 	"\x0e_append_offset\"\xd9\x01\n" +
 	"\n" +
 	"CloseState\x12\x1a\n" +
@@ -1827,7 +1855,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\x83\x02\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xa9\x02\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -1836,7 +1864,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\rlast_sequence\x18( \x01(\x06R\flastSequence\x12,\n" +
 	"\x12all_paths_sequence\x18) \x01(\x04R\x10allPathsSequence\x122\n" +
 	"\vbase_inputs\x18\x1e \x03(\v2\x11.gang.jobfs.EntryR\n" +
-	"baseInputs\"\xd1\b\n" +
+	"baseInputs\x12$\n" +
+	"\x0ehas_base_locks\x18\x1f \x01(\bR\fhasBaseLocks\"\xec\b\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -1867,7 +1896,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x15has_private_dot_files\x18T \x01(\bR\x12hasPrivateDotFiles\x12#\n" +
 	"\rwritten_paths\x18U \x03(\fR\fwrittenPaths\x12#\n" +
 	"\rbase_identity\x18V \x01(\x06R\fbaseIdentity\x12(\n" +
-	"\x10base_file_system\x18W \x01(\tR\x0ebaseFileSystemB\v\n" +
+	"\x10base_file_system\x18W \x01(\tR\x0ebaseFileSystem\x12\x19\n" +
+	"\bwas_read\x18X \x01(\bR\awasReadB\v\n" +
 	"\t_group_idB\x10\n" +
 	"\x0e_append_offset\"\x9d\x02\n" +
 	"\rInputManifest\x12\x0e\n" +

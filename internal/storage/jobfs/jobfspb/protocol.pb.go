@@ -1393,8 +1393,10 @@ type Create struct {
 	Open          *Open `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"`
 	AllowExisting bool  `protobuf:"varint,5,opt,name=allow_existing,json=allowExisting,proto3" json:"allow_existing,omitempty"`
 	// Chosen by the client for a one-way request, in a directory that was delegated to it.
-	Inode         uint64 `protobuf:"varint,6,opt,name=inode,proto3" json:"inode,omitempty"`
-	Time          int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	Inode uint64 `protobuf:"varint,6,opt,name=inode,proto3" json:"inode,omitempty"`
+	Time  int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	// The open has O_APPEND and no O_TRUNC.
+	IsForAppends  bool `protobuf:"varint,30,opt,name=is_for_appends,json=isForAppends,proto3" json:"is_for_appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1476,6 +1478,13 @@ func (x *Create) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *Create) GetIsForAppends() bool {
+	if x != nil {
+		return x.IsForAppends
+	}
+	return false
 }
 
 type CreateLink struct {
@@ -2750,7 +2759,7 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x0frequired_access\x18\x01 \x01(\rR\x0erequiredAccess\x12\x1a\n" +
 	"\btruncate\x18\x02 \x01(\bR\btruncate\x12\x1f\n" +
 	"\vis_writable\x18\x03 \x01(\bR\n" +
-	"isWritable\"\xce\x01\n" +
+	"isWritable\"\xf4\x01\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12%\n" +
@@ -2758,7 +2767,8 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x04open\x18\x04 \x01(\v2\x10.gang.jobfs.OpenR\x04open\x12%\n" +
 	"\x0eallow_existing\x18\x05 \x01(\bR\rallowExisting\x12\x14\n" +
 	"\x05inode\x18\x06 \x01(\x04R\x05inode\x12\x12\n" +
-	"\x04time\x18\a \x01(\x03R\x04time\"8\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\x12$\n" +
+	"\x0eis_for_appends\x18\x1e \x01(\bR\fisForAppends\"8\n" +
 	"\n" +
 	"CreateLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +

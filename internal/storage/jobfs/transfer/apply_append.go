@@ -126,8 +126,15 @@ func (t appendTarget) lockFile() error {
 
 // appendEntry writes an entry that has an AppendOffset. isWritten is false, and nothing is read from the stream, if the entry must replace existing instead.
 func (a *applier) appendEntry(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) (isWritten bool, err error) {
-	if entry.AppendOffset == nil || entry.GetAppendOffset() > entry.Size || !HasContents(entry) || existing == nil || !existing.Mode().IsRegular() ||
-		localPath != string(entry.Path) || !a.isAtTruePath(localPath) {
+	if entry.AppendOffset == nil || entry.GetAppendOffset() > entry.Size || !HasContents(entry) || localPath != string(entry.Path) || !a.isAtTruePath(localPath) {
+		return false, nil
+	}
+	if existing == nil && entry.GetAppendOffset() == 0 {
+		if existing, err = a.createAppendTarget(entry, localPath); err != nil {
+			return true, err
+		}
+	}
+	if existing == nil || !existing.Mode().IsRegular() {
 		return false, nil
 	}
 	file, err := a.root.OpenFile(localPath, os.O_RDWR|os.O_APPEND|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
@@ -148,6 +155,22 @@ func (a *applier) appendEntry(entry *jobfspb.Entry, localPath string, existing f
 		return true, err
 	}
 	return true, target.appendTail(entry, io.NewSectionReader(tail, int64(entry.GetAppendOffset()), int64(entry.Size-entry.GetAppendOffset())), inode)
+}
+
+// createAppendTarget creates the empty file to which the job appended first, unless another job just has.
+func (a *applier) createAppendTarget(entry *jobfspb.Entry, localPath string) (fs.FileInfo, error) {
+	if err := a.lease.checkValidity(); err != nil {
+		return nil, err
+	}
+	file, err := a.root.OpenFile(localPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, a.getPermissions(entry.Mode).Perm())
+	if err == nil {
+		a.setGroup(localPath, entry)
+		err = errors.Join(file.Chmod(a.getPermissions(entry.Mode)), file.Close())
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return a.root.Lstat(localPath)
 }
 
 // receiveTail returns an unlinked file that has the tail of entry, after a hole.
@@ -261,7 +284,11 @@ func (t appendTarget) appendTail(entry *jobfspb.Entry, tail *io.SectionReader, i
 	// A file that equals the job's is its output, as if it had been replaced.
 	if size, _ = getSize(); uint64(size) == entry.Size && record.runStart == 0 && uint64(record.runOffset) == entry.GetAppendOffset() {
 		_ = t.root.setModificationTime(t.localPath, entry.ModificationTime) // Only the file's owner may.
-		t.markPath(t.localPath, t.localPath, originReplacedInput)
+		kind := originCreated
+		if entry.ReplacedInput != nil {
+			kind = originReplacedInput
+		}
+		t.markPath(t.localPath, t.localPath, kind)
 	}
 	return nil
 }
