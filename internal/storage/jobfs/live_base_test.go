@@ -1,9 +1,11 @@
 package jobfs
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -219,4 +221,22 @@ func TestSuccessorSeesAnEditOfAWrittenOutput(t *testing.T) {
 	second.image = writer.Finish()
 	second.restart()
 	expectEqual(t, "the successor's version", second.mount(0, 0).readText(name), "edited")
+}
+
+func TestRunningProgramSurvivesAnOverwriteOnTheHost(t *testing.T) {
+	base := t.TempDir()
+	runOnHost(base, "cp /bin/bash model; touch -d @1000 model")
+	original := must(os.ReadFile(base + "/model"))
+	j := startLiveJob(t, base)
+	mount := j.mount(0, 0)
+	command := mount.runShell(`exec ./model -c 'echo ready; read -r line; cmp /proc/$$/exe /bin/bash; printf "%d" $((line + 1))'`)
+	input, output := must(command.StdinPipe()), bufio.NewReader(must(command.StdoutPipe()))
+	check(command.Start())
+	must(output.ReadString('\n'))
+	j.checkpoint(mount)
+	check(os.WriteFile(base+"/model", bytes.Repeat([]byte{0xcc}, len(original)), 0))
+	expectEqual(t, "the first byte at the path", mount.readText("model")[0], 0xcc)
+	must(io.WriteString(input, "41\n"))
+	expectEqual(t, "the program's output", string(must(io.ReadAll(output))), "42")
+	check(command.Wait())
 }

@@ -105,19 +105,27 @@ func (m *Mount) confirmAbsence(request fusedev.Request, name []byte, askServer f
 }
 
 // readFromBase answers read and releases its transfer slot. It may wait for the host's file system.
-func (m *Mount) readFromBase(read fileRead, reference *jobfspb.BaseReference) {
+func (m *Mount) readFromBase(read fileRead, leased *jobfspb.Attributes) {
 	m.mu.Lock()
 	opened := m.openFiles[read.NodeId]
 	m.mu.Unlock()
 	if reader := m.client.config.Base; opened != nil && reader != nil {
-		if data, err := readHostFile(opened.base.open(m.ctx, reader, reference), read.extent.Offset, int(read.extent.Length)); err == nil {
-			defer data.Release()
+		file := opened.base.open(m.ctx, reader, leased.Base)
+		data, err := readHostFile(file, read.extent.Offset, int(read.extent.Length))
+		defer data.Release()
+		// The server has the version of a running program that the host has overwritten.
+		if err == nil && (leased.Mode&0o111 == 0 || hasLeasedVersion(file, leased)) {
 			m.replyRead(read, data.Bytes())
 			read.slots.Release(1)
 			return
 		}
 	}
 	m.readFromServer(read)
+}
+
+func hasLeasedVersion(file *os.File, leased *jobfspb.Attributes) bool {
+	info, err := file.Stat()
+	return err == nil && uint64(info.Size()) == leased.Size && info.ModTime().UnixNano() == leased.ModificationTime
 }
 
 // readHostFile returns fewer than length bytes at the end of the file. It fails if file is nil.

@@ -72,9 +72,9 @@ func (m *Mount) serveRead(read fileRead) {
 	if lease.attributes == nil && read.isHandleReadOnly {
 		m.renewLease(read.Request)
 	}
-	if base := lease.attributes.GetBase(); base != nil {
+	if lease.attributes.GetBase() != nil {
 		read.hasIntactBuffer = false
-		go m.readFromBase(read, base)
+		go m.readFromBase(read, lease.attributes)
 		return
 	}
 	// Every write outdates all cached blocks of a file, so a handle that is writing bypasses the cache.

@@ -86,7 +86,9 @@ func (s *Server) holdBaseFile(c *call, node *inode) error {
 func (n *inode) releaseBaseFile() {
 	if n.base.isOpen() && !n.base.isBusy {
 		go n.base.file.Close()
-		n.base.file, n.record = nil, nil
+		if n.base.file, n.record = nil, nil; n.live.GetIsExecuted() {
+			n.updateLiveState(func(live *jobfspb.LiveState) { live.IsExecuted = false })
+		}
 	}
 }
 
@@ -283,27 +285,46 @@ func (s *Server) saveOpenBaseFiles() {
 		if node.live.GetIsSaved() || node.base.isBusy || node.size > maxSavedOpenBytes && !isMapped && !node.isUnlinked() {
 			continue
 		}
-		node.updateLiveState(func(live *jobfspb.LiveState) { live.UsesSlot, live.IsSaved = true, true })
-		file, size, truePath := node.base.file, node.size, node.base.getPath()
-		wait := s.storage.fillSlot(node.slot, func(ctx context.Context, write func([]byte, uint64) error) error {
-			if err := errors.Join(copyHostFile(ctx, file, size, write)); err != nil {
-				return fmt.Errorf("save %s, which the job has open: %w", truePath, err)
-			}
-			return nil
-		})
-		// The file stays open meanwhile. A failure stops the server.
-		_ = s.runBaseTask(nil, node, func() func() error {
-			_ = wait()
-			return func() error { return nil }
-		})
+		s.saveBaseFile(node)
 	}
+}
+
+// saveBaseFile queues the copying of an open file, which precedes every later read of its slot and every later snapshot.
+func (s *Server) saveBaseFile(node *inode) {
+	node.updateLiveState(func(live *jobfspb.LiveState) { live.UsesSlot, live.IsSaved = true, true })
+	file, size, truePath := node.base.file, node.size, node.base.getPath()
+	wait := s.storage.fillSlot(node.slot, func(ctx context.Context, write func([]byte, uint64) error) error {
+		if err := errors.Join(copyHostFile(ctx, file, size, write)); err != nil {
+			return fmt.Errorf("save %s, which the job has open: %w", truePath, err)
+		}
+		return nil
+	})
+	// The file stays open meanwhile. A failure stops the server.
+	_ = s.runBaseTask(nil, node, func() func() error {
+		_ = wait()
+		return func() error { return nil }
+	})
+}
+
+// saveProgram precedes the execution of node, so that the host cannot change the program's code.
+func (s *Server) saveProgram(c *call, node *inode) error {
+	switch {
+	case !node.base.isOpen() || node.isRunningProgram():
+		return nil
+	case !node.live.GetIsSaved() && node.base.isBusy:
+		return s.runBaseTask(c, node, nil)
+	case !node.live.GetIsSaved():
+		s.saveBaseFile(node)
+	}
+	node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExecuted = true })
+	return nil
 }
 
 // reopenBaseFile follows the loading of a file that ranks have open. If the base no longer has it, the saved contents take its place.
 func (s *Server) reopenBaseFile(ctx context.Context, node *inode) error {
 	truePath := node.base.getPath()
 	opened, err := s.config.Base.Open(ctx, truePath)
-	needsSavedVersion := node.live.GetIsMapped() && node.live.GetIsSaved()
+	needsSavedVersion := (node.live.GetIsMapped() || node.live.GetIsExecuted()) && node.live.GetIsSaved()
 	if err == nil && isSameBaseFile(node.base.reference, opened.Status) && (!needsSavedVersion || hasVersion(opened.Status, node.describeVersion())) {
 		node.base.file, s.openBaseFiles[node] = opened.File, struct{}{}
 		return nil

@@ -29,7 +29,7 @@ func (s *Server) serveRead(c *call, request *jobfspb.Range) {
 	}
 	var data *wire.Buffer
 	storedExtents, err := s.locateRead(c, request)
-	if len(storedExtents) == 0 && err == nil && c.node.base != nil {
+	if len(storedExtents) == 0 && err == nil && c.node.base != nil && !c.node.isRunningProgram() {
 		data, err = s.readBaseFile(c, request)
 	} else if len(storedExtents) > 0 {
 		sharedExtents := slices.DeleteFunc(c.node.extents.clip(storedExtents.getBounds()), func(part extent) bool { return !isSharedInput(part.owner) })
@@ -60,7 +60,7 @@ func (s *Server) locateRead(c *call, request *jobfspb.Range) (extentMap, error) 
 	}
 	// The response carries no lease, because a recall could overtake it while the image is read.
 	c.response.Inode = &jobfspb.InodeState{Attributes: node.getAttributes()}
-	if node.base != nil {
+	if node.base != nil && !node.isRunningProgram() {
 		return nil, s.holdBaseFile(c, node)
 	}
 	start, end := clipRead(request.Offset, uint64(request.Length), node.size)

@@ -139,6 +139,11 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 		if err := s.holdBaseFile(c, node); err != nil {
 			return err
 		}
+		if open.RequiredAccess&unix.X_OK != 0 {
+			if err := s.saveProgram(c, node); err != nil {
+				return err
+			}
+		}
 		if node.base.isOpen() && open.RequiredAccess&unix.R_OK != 0 && !node.live.GetWasRead() {
 			node.updateLiveState(func(live *jobfspb.LiveState) { live.WasRead = true })
 		}

@@ -118,6 +118,11 @@ func computeHardLinkKey(status *livebase.Status) uint64 {
 	return xxh3.Hash(fmt.Append(nil, status.Inode, status.BirthTime, status.Size, status.ModificationTime)) | 1
 }
 
+// isRunningProgram reports whether reads of n come from its slot although it has a base.
+func (n *inode) isRunningProgram() bool {
+	return n.base.isOpen() && n.live.GetIsExecuted() && n.live.GetIsSaved()
+}
+
 // isBaseOnly reports whether n is no part of the job's state.
 func (n *inode) isBaseOnly() bool {
 	return n.base != nil && (n.children == nil || len(n.links) > 0 && n.links[0].isBase)
@@ -363,7 +368,7 @@ func (t *tree) removeBaseLink(entry *link) {
 // canRepresent reports whether status is a version of the file that n stands for. n has a base.
 func (n *inode) canRepresent(status *livebase.Status) bool {
 	return status != nil && (n.mode^status.Mode)&unix.S_IFMT == 0 && bytes.Equal(n.symlinkTarget, status.SymlinkTarget) &&
-		(n.children != nil || isSameBaseFile(n.base.reference, status))
+		(n.children != nil || isSameBaseFile(n.base.reference, status) && (!n.isRunningProgram() || hasVersion(status, n.describeVersion())))
 }
 
 // applyStatus gives node the attributes of the base's file at truePath. An imported directory takes only the time of a new change.

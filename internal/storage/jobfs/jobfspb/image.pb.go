@@ -394,7 +394,9 @@ type LiveState struct {
 	// With is_saved: a rank has the file mapped, so a restart needs exactly that version.
 	IsMapped bool `protobuf:"varint,8,opt,name=is_mapped,json=isMapped,proto3" json:"is_mapped,omitempty"`
 	// The job has opened the base's file for reading.
-	WasRead       bool `protobuf:"varint,9,opt,name=was_read,json=wasRead,proto3" json:"was_read,omitempty"`
+	WasRead bool `protobuf:"varint,9,opt,name=was_read,json=wasRead,proto3" json:"was_read,omitempty"`
+	// With is_saved: a rank runs the file, and reads the saved version until the file is closed. The host does not get ETXTBSY.
+	IsExecuted    bool `protobuf:"varint,10,opt,name=is_executed,json=isExecuted,proto3" json:"is_executed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *LiveState) GetIsMapped() bool {
 func (x *LiveState) GetWasRead() bool {
 	if x != nil {
 		return x.WasRead
+	}
+	return false
+}
+
+func (x *LiveState) GetIsExecuted() bool {
+	if x != nil {
+		return x.IsExecuted
 	}
 	return false
 }
@@ -1782,7 +1791,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\town_times\x18\x03 \x01(\v2\x15.gang.jobfs.TimeRangeR\bownTimes\"5\n" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x10R\x04last\"\xea\x02\n" +
+	"\x04last\x18\x02 \x01(\x10R\x04last\"\x8b\x03\n" +
 	"\tLiveState\x122\n" +
 	"\twhiteouts\x18\x01 \x03(\v2\x14.gang.jobfs.WhiteoutR\twhiteouts\x126\n" +
 	"\vsaved_times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\n" +
@@ -1793,7 +1802,10 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\bis_saved\x18\x06 \x01(\bR\aisSaved\x12!\n" +
 	"\fis_exclusive\x18\a \x01(\bR\visExclusive\x12\x1b\n" +
 	"\tis_mapped\x18\b \x01(\bR\bisMapped\x12\x19\n" +
-	"\bwas_read\x18\t \x01(\bR\awasReadB\x10\n" +
+	"\bwas_read\x18\t \x01(\bR\awasRead\x12\x1f\n" +
+	"\vis_executed\x18\n" +
+	" \x01(\bR\n" +
+	"isExecutedB\x10\n" +
 	"\x0e_append_offset\"\xd9\x01\n" +
 	"\n" +
 	"CloseState\x12\x1a\n" +
