@@ -113,3 +113,11 @@ func (r *Rank) findProgramPID() int {
 	}
 	return pid
 }
+
+// listTaskPIDs returns the tasks of the slot whose server is pid, and nil for a rank outside an allocation.
+func (r *Rank) listTaskPIDs(pid int) []int {
+	if !r.getSpec().RunsOnce {
+		return nil
+	}
+	return step.ListSlotProcesses(pid).Tasks
+}

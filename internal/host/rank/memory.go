@@ -1,6 +1,7 @@
 package rank
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/base/cadence"
@@ -25,7 +26,13 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 	host := r.group.host
 	var peakBytes, collapsedBytes, collapsedCount uint64
 	defer func() { host.stagingDemand.Add(-peakBytes) }()
+	var taskPIDs []int
 	for interval := minMemoryInterval; ; interval = min(2*interval, maxMemoryInterval) {
+		// The next step has new memory, also if it stays below the peak of the last.
+		if current := r.listTaskPIDs(pid); !slices.Equal(current, taskPIDs) {
+			host.stagingDemand.Add(-peakBytes)
+			taskPIDs, peakBytes, collapsedBytes = current, 0, 0
+		}
 		usedBytes, checkpointCount := proctree.CountAnonymousBytes(pid), r.checkpointCount.Load()
 		if m.localIndex == 0 {
 			usedBytes += r.getMachine().CountTemporaryBytes()

@@ -126,7 +126,7 @@ func (p *mpirunParser) listOptions(program *mpirunProgram) []option {
 		}},
 
 		newCountOption("ppn perhost npernode N", &request.MaxTasksPerNode),
-		newCountOption("cpus-per-proc cpus-per-rank", &request.CPUsPerTask),
+		newCountOption("cpus-per-proc cpus-per-rank depth", &request.CPUsPerTask),
 		newSwitch("pernode", func() { request.MaxTasksPerNode = 1 }),
 		newSwitch("bynode", func() { request.Spreads = true }),
 		newSwitch("oversubscribe", func() { request.Oversubscribes = true }),
