@@ -194,6 +194,9 @@ func TestSuccessorSeesItsPredecessorInALiveBase(t *testing.T) {
 		}
 		mount = second.mount(0, 0)
 		expectEqual(t, "the successor's view", mount.runScript(t, "rm out/result; ls -R; cat changed"), ".: changed deep out ./deep: dir ./deep/dir: kept ./out: new")
+		mount.runScript(t, "mv out archive")
+		first.writeLiveOutput(true)
+		expectEqual(t, "the view after a rename of the inherited directory", mount.runScript(t, "ls; mkdir out; ls out"), "archive changed deep")
 	}
 }
 

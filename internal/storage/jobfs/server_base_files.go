@@ -250,6 +250,9 @@ func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, rep
 	}
 	for _, directory := range directories {
 		s.tree.importDirectory(directory)
+		if entry := directory.links[0]; (directory == moved || directory == replaced) && entry.parent.base != nil {
+			s.tree.hideBaseDirectory(entry)
+		}
 	}
 	for _, directory := range directories {
 		directory.base = nil

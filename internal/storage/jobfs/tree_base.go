@@ -290,14 +290,21 @@ func (t *tree) beginEntryChange(directory *inode, name string) {
 		if t.hideOwnVersions(directory, name, entry.child); entry.child.live != nil { // It was a temporary file, not a lock or a log.
 			entry.child.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive, live.AppendOffset = false, nil })
 		}
-		if entry.child.base != nil && entry.child.children != nil { // The host may have replaced it since the import.
-			fingerprints := []uint64{computeVersionFingerprint(entry.child.describeVersion())}
-			if whiteout := directory.children.whiteouts[name]; whiteout == nil {
-				fingerprints = append(fingerprints, anyDirectoryFingerprint) // It is inherited, and may be written later.
-			}
-			t.addWhiteout(directory, &jobfspb.Whiteout{Name: []byte(name), Fingerprints: fingerprints})
-		}
+		t.hideBaseDirectory(entry)
 	}
+}
+
+// hideBaseDirectory precedes the removal or renaming of an imported entry, if that is a directory with a base.
+// The host may have replaced it since the import.
+func (t *tree) hideBaseDirectory(entry *link) {
+	if entry.child.base == nil || entry.child.children == nil {
+		return
+	}
+	fingerprints := []uint64{computeVersionFingerprint(entry.child.describeVersion())}
+	if entry.parent.children.whiteouts[entry.name] == nil {
+		fingerprints = append(fingerprints, anyDirectoryFingerprint) // It is inherited, and may be written later.
+	}
+	t.addWhiteout(entry.parent, &jobfspb.Whiteout{Name: []byte(entry.name), Fingerprints: fingerprints})
 }
 
 // beginAppends precedes a write with O_APPEND. It matters only if that is the first change of a file from a live base.
