@@ -15,6 +15,8 @@ const (
 	// minBatchPageCount is the size of a writer's first batches. Small batches spread a small image
 	// over many connections; they grow to batchPageCount with the image.
 	minBatchPageCount = 32
+	// urgentSlotCount batches of an urgent writer are in flight, even if paced saves hold all shared slots.
+	urgentSlotCount = 8
 	// streamTimeout is the silence after which a writer aborts its stream.
 	streamTimeout = 3 * time.Second
 )
@@ -38,7 +40,7 @@ type appender struct {
 
 // newAppender continues the segment of this process's previous writer, which keeps the number of
 // files small. If another writer is using that segment, it starts a new one.
-func newAppender(l *lineage, streamAddress string) *appender {
+func newAppender(l *lineage, streamAddress string, class pacing.Class) *appender {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	start := l.appendAddress
@@ -49,6 +51,9 @@ func newAppender(l *lineage, streamAddress string) *appender {
 	l.writerStartPages[start.segmentID] = start.page
 	a := &appender{lineage: l, start: start, batch: pageRun{address: start}, streamAddress: streamAddress}
 	a.group = newTaskGroup(l.store.ctx, l.store.writeSlots)
+	if class == pacing.Urgent {
+		a.group.own = make(taskSlots, urgentSlotCount)
+	}
 	a.streamContext, a.stopStream = context.WithCancel(a.group.ctx)
 	return a
 }

@@ -71,7 +71,7 @@ func (s *Store) NewWriter(ctx context.Context, jobID string, base *Image, option
 		base:        ownBase,
 		damageCount: damageCount,
 		admit:       options.Admit,
-		appender:    newAppender(ownBase.lineage, options.StreamTo),
+		appender:    newAppender(ownBase.lineage, options.StreamTo, s.getTransfer(ctx, pacing.Save).GetClass()),
 		leaves:      map[uint64]*leafChange{},
 	}, nil
 }

@@ -32,11 +32,22 @@ func TestMigrationOmitsRewrittenMemoryAndKeepsItChanged(t *testing.T) {
 }
 
 func TestDeferredPagesReachTheOverlayAndNotTheImage(t *testing.T) {
-	f := newFixture(t, withTracking, 0)
-	f.mapAnonymous(arenaStart, 2*chunkSize)
-	f.fill(arenaStart, 2*chunkSize, 1)
-	f.startTracking()
+	for name, isTracked := range map[string]bool{"after a checkpoint": true, "before the first": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, withTracking, 0)
+			f.mapAnonymous(arenaStart, 2*chunkSize)
+			f.fill(arenaStart, 2*chunkSize, 1)
+			if isTracked {
+				f.startTracking()
+			} else {
+				f.tracker.Close()
+			}
+			checkDeferredPages(t, f)
+		})
+	}
+}
 
+func checkDeferredPages(t *testing.T, f *fixture) {
 	for _, options := range []Options{{OmitsPages: true, DefersPages: true, Live: true, Freeze: f.visitMappings}, {OmitsPages: true}} {
 		snapshot, image := f.capture(options)
 		stored, err := image.ListExtents(t.Context(), sparse.Extent{Offset: snapshot.GetRegion().Offset + arenaStart, Length: 2 * chunkSize})

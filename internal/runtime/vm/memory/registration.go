@@ -9,17 +9,7 @@ import "context"
 // planRegistrationLocked returns the anonymous mappings that are new, moved or replaced, and the other
 // ones. A private file mapping is never tracked: after MADV_DONTNEED, its pages would look unchanged.
 func (t *Tracker) planRegistrationLocked(mappings []Mapping, pages pageStates) (missing []Mapping, kept pageSet) {
-	var anonymous, tracked pageSet
-	for _, mapping := range mappings {
-		if mapping.isAnonymous() {
-			anonymous.add(mapping.getExtent())
-		}
-	}
-	for _, run := range anonymous {
-		if run.Length >= minTrackedBytes && pages.populated.overlaps(run) {
-			tracked.add(run)
-		}
-	}
+	tracked := listLargeAnonymousRuns(mappings, pages)
 	unregistered := pages.populated.subtract(pages.registered.intersect(t.registered))
 	for _, mapping := range mappings {
 		switch extent := mapping.getExtent(); {
@@ -31,6 +21,22 @@ func (t *Tracker) planRegistrationLocked(mappings []Mapping, pages pageStates) (
 		}
 	}
 	return missing, kept
+}
+
+// listLargeAnonymousRuns returns the runs of adjacent anonymous mappings that have pages and are worth tracking.
+func listLargeAnonymousRuns(mappings []Mapping, pages pageStates) (runs pageSet) {
+	var anonymous pageSet
+	for _, mapping := range mappings {
+		if mapping.isAnonymous() {
+			anonymous.add(mapping.getExtent())
+		}
+	}
+	for _, run := range anonymous {
+		if run.Length >= minTrackedBytes && pages.populated.overlaps(run) {
+			runs.add(run)
+		}
+	}
+	return runs
 }
 
 func (m Mapping) isAnonymous() bool { return !m.FileBacked && !m.IsShared }

@@ -171,7 +171,7 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 		space.close()
 		return nil, err
 	}
-	snapshot := t.planSnapshotLocked(space, pages, options)
+	snapshot := t.planSnapshotLocked(space, mappings, pages, options)
 	if options.Live {
 		snapshot.liveSpace = space
 		return snapshot, nil
@@ -185,9 +185,14 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 }
 
 // planSnapshotLocked returns a snapshot whose batches are not read yet.
-func (t *Tracker) planSnapshotLocked(space *addressSpace, pages pageStates, options Options) *Snapshot {
+func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pages pageStates, options Options) *Snapshot {
 	previous := &t.bases[options.Series]
-	omittable := pages.populated.intersect(t.registered).subtract(pages.private).subtract(space.access.shared)
+	large := t.registered
+	if !options.Live || options.DefersPages {
+		// An overlay needs no tracking, which a process gets only at its first checkpoint.
+		large = large.union(listLargeAnonymousRuns(mappings, pages))
+	}
+	omittable := pages.populated.intersect(large).subtract(pages.private).subtract(space.access.shared)
 	var deferredBytes uint64
 	if options.DefersPages {
 		pages.populated, deferredBytes = pages.populated.subtract(omittable), omittable.countBytes()
