@@ -88,3 +88,15 @@ func TestNoiseOnMostRanksOfAHostMovesAllOfThem(t *testing.T) {
 		}
 	}
 }
+
+func TestHostThatWasJustLeftIsTheLastResortUnderStrongNoise(t *testing.T) {
+	s := newSimulation(14, 4, 1, true)
+	s.disturbHost("host-1", onset, disturbance{cpu: 3})
+	s.run(2 * onset)
+	s.moveErr = ErrNoDestination
+	s.disturbHost("host-2", s.now, disturbance{cpu: 3})
+	s.run(onset)
+	if len(s.actions) < 3 || !slices.Contains(s.actions[1].AvoidHosts, "host-1") || !slices.Equal(s.actions[2].AvoidHosts, []string{"host-2"}) {
+		t.Errorf("actions are %v, expected one that avoids host-1 and then one that does not", s.actions)
+	}
+}

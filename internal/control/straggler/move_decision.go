@@ -156,6 +156,10 @@ func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit
 	if e.lacksDestination {
 		action.MaxDestinationCount = vmCount
 	}
+	// Under strong noise, a host that the job has left will do once its own measurements show it quiet.
+	if e.lacksDestination && action.IsDirect && e.worst.IsDedicated {
+		action.AvoidHosts = slices.DeleteFunc(action.AvoidHosts, func(name string) bool { return len(m.detector.ListRanks(name)) == 0 })
+	}
 	// A migration in progress has cost the stall since its start, in which the job did no work either.
 	var copyStall time.Duration
 	if m.move != nil {
