@@ -156,7 +156,7 @@ func TestCoreFileLimitIsThatOfTheShell(t *testing.T) {
 	}
 }
 
-func TestSecondMPIProgramWorksOrNamesChains(t *testing.T) {
+func TestSecondMPIProgramWorksOrNamesSteps(t *testing.T) {
 	t.Parallel()
 	cluster := newCluster(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -166,8 +166,8 @@ func TestSecondMPIProgramWorksOrNamesChains(t *testing.T) {
 		root.copyFile("model", mpi.Compile(t, "testdata/component.c"))
 		return Must(cluster.Start(ctx, root.directory, "run", "-n", "6", "sh", "-c", "echo 1 | ./model; echo 2 | ./model; exit 0"))(t).Wait()
 	}
-	if result := runTwice(mpitest.FindMPICH(t)); result.ExitCode == 0 || !strings.Contains(result.Stderr, "--after") {
-		t.Errorf("result under MPICH is %+v, expected a failure that names --after", result)
+	if result := runTwice(mpitest.FindMPICH(t)); result.ExitCode == 0 || !strings.Contains(result.Stderr, "--once") {
+		t.Errorf("result under MPICH is %+v, expected a failure that names --once", result)
 	}
 	if result := runTwice(mpitest.FindOpenMPI(t)); result.ExitCode != 0 || strings.Count(result.Stdout, "step") != 2 {
 		t.Errorf("result under Open MPI is %+v, expected one step of each program", result)
