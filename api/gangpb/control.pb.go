@@ -2101,8 +2101,10 @@ type CopyImageRequest struct {
 	IsRestored bool `protobuf:"varint,5,opt,name=is_restored,json=isRestored" json:"is_restored,omitempty"`
 	// Overrides the surplus_references of each Retention whose aborted_generation is not higher.
 	AbortedGeneration *Generation `protobuf:"bytes,6,opt,name=aborted_generation,json=abortedGeneration" json:"aborted_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A job stands still, and would restart from this copy.
+	IsUrgent      bool `protobuf:"varint,290,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyImageRequest) Reset() {
@@ -2175,6 +2177,13 @@ func (x *CopyImageRequest) GetAbortedGeneration() *Generation {
 		return x.AbortedGeneration
 	}
 	return nil
+}
+
+func (x *CopyImageRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 type OverlayInputRequest struct {
@@ -2578,7 +2587,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x15max_destination_count\x18\x04 \x01(\rR\x13maxDestinationCount\"R\n" +
 	"\rSignalRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x16\n" +
-	"\x06signal\x18\x02 \x01(\x05R\x06signal\"\x8a\x03\n" +
+	"\x06signal\x18\x02 \x01(\x05R\x06signal\"\xa8\x03\n" +
 	"\x10CopyImageRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
 	"\n" +
@@ -2588,7 +2597,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\taddresses\x18\x04 \x03(\v2(.gang.v1.CopyImageRequest.AddressesEntryR\taddresses\x12\x1f\n" +
 	"\vis_restored\x18\x05 \x01(\bR\n" +
 	"isRestored\x12B\n" +
-	"\x12aborted_generation\x18\x06 \x01(\v2\x13.gang.v1.GenerationR\x11abortedGeneration\x1aR\n" +
+	"\x12aborted_generation\x18\x06 \x01(\v2\x13.gang.v1.GenerationR\x11abortedGeneration\x12\x1c\n" +
+	"\tis_urgent\x18\xa2\x02 \x01(\bR\bisUrgent\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"\xc9\x01\n" +

@@ -41,7 +41,8 @@ func TestOutageCosts(t *testing.T) {
 				o.allowRestartsOn(o.peers[0])
 				kind.inject(o)
 			}})
-			requireSuccess(t, waitUntil("the job's end", func() bool { return len(c.workload.ListJobs()) == 0 }))
+			// The checker reports a job that has not ended.
+			pollUntil(repetitionTimeout, func() bool { return len(c.workload.ListJobs()) == 0 })
 			report := c.checkHistory()
 			requireNoViolations(t, report)
 			lostTime, stall := measureCost(c.readHistory(), fault)

@@ -125,7 +125,11 @@ func (s *agentService) copyImage(ctx context.Context, request *gangpb.CopyImageR
 	if request.IsRestored {
 		generation = image.ClampGeneration(generation)
 	}
-	if err := image.Pin(pacing.WithClass(ctx, pacing.Repair), generation); err != nil {
+	class := pacing.Repair
+	if request.IsUrgent {
+		class = pacing.Urgent
+	}
+	if err := image.Pin(pacing.WithClass(ctx, class), generation); err != nil {
 		return nil, convertStoreError(err)
 	}
 	return &gangpb.Holder{Host: s.config.Name, StoreId: storeID}, nil

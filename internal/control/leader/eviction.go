@@ -16,7 +16,8 @@ import (
 
 // jobWait is what the leader keeps about a job's wait. It is not stored. Times are uptimes.
 type jobWait struct {
-	isActive bool
+	// isStopped is false while the job may be running without the leader.
+	isActive, isStopped bool
 	// reason is shown as a part of the job's reason.
 	reason string
 	// graceUntil follows the last time at which the job could not restart. The hosts that make
@@ -135,7 +136,7 @@ func (c *Core) findReportedSilence(j *job) *silence {
 
 // advanceWait interrupts the job if its wait is over. The slots of its restart stay reserved in cluster.
 func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence) {
-	j.wait.isActive = true
+	j.wait.isActive, j.wait.isStopped = true, evidence.outage != nil || c.uptime-evidence.reachedAt >= c.detector.timeouts.Failure
 	finalAt := evidence.startAt + c.detector.limits.Final
 	if j.GetStopRequest().GetState() == stateCanceled || c.hasReached(finalAt) {
 		c.giveUpWait(j, evidence)
@@ -145,7 +146,7 @@ func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence
 	// The other jobs have nothing to lose, or do not restart.
 	if j.GetState() == stateRunning && !j.isBatch() && !j.isLeavingSince(evidence.startAt) {
 		if c.uptime >= j.wait.planAt || j.wait.standby.err == nil && c.uptime >= max(deadline, j.wait.graceUntil) {
-			c.updateStandby(cluster, j, evidence.links)
+			c.updateStandby(cluster, j, evidence)
 		}
 		if err := j.wait.standby.err; err != nil {
 			j.wait.graceUntil = c.uptime + c.detector.timeouts.Failure

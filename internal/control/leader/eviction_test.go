@@ -1,11 +1,14 @@
 package leader_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -95,4 +98,62 @@ func TestRemovalOfASuspectedHostEndsTheWait(t *testing.T) {
 	h.check(h.core.RemoveHost(victim))
 	h.advance(time.Second)
 	h.expectJob(job, "recovering", 2, "an administrator removed it")
+}
+
+// listImageCopies returns the outstanding copies of image.
+func (h *harness) listImageCopies(image *gangpb.SavedImage) (destinations []string, areUrgent bool) {
+	areUrgent = true
+	for _, call := range listCalls[*gangpb.CopyImageRequest](h) {
+		if request := call.Request.(*gangpb.CopyImageRequest); bytes.Equal(request.GetImage().GetReference(), image.GetReference()) {
+			destinations, areUrgent = append(destinations, call.Address), areUrgent && request.GetIsUrgent()
+		}
+	}
+	return destinations, areUrgent
+}
+
+// The leader may suspect a host before the coordinator reports the outage, and has then begun an ordinary repair.
+func TestStandbyReplacesARepairAndKeepsItsHostUntilTheRestart(t *testing.T) {
+	for _, hostReturns := range []bool{false, true} {
+		h := newHarness(t, 8)
+		job := h.runWithWorkAtRisk(newSpec(12))
+		// Neither spare host has this rank's image.
+		rank := len(job.GetRanks()) - 1
+		for !slices.Contains(listHosts(job), job.GetCheckpoint().GetRanks()[rank].GetHolders()[1].GetHost()) {
+			rank--
+		}
+		image, victim := job.GetCheckpoint().GetRanks()[rank], job.GetRanks()[rank].GetHost()
+		progress := &gangpb.JobProgress{Incarnation: 1, WorkAtRisk: durationpb.New(time.Minute)}
+		reportProgress := func() {
+			coordinator := job.GetCoordinator()
+			h.check(h.core.Report(coordinator, h.agents[coordinator].session, &gangpb.HostReport{Progress: map[string]*gangpb.JobProgress{job.GetId(): proto.CloneOf(progress)}}))
+			h.advance(leader.TickInterval)
+		}
+		reportProgress()
+		h.agents[victim].state = agentPaused
+		h.advance(4 * time.Second)
+		if destinations, areUrgent := h.listImageCopies(image); len(destinations) != 1 || areUrgent {
+			t.Fatalf("the copies go to %v (urgent: %t), expected one repair", destinations, areUrgent)
+		}
+		progress.Outage = &gangpb.Outage{Duration: durationpb.New(4 * time.Second), SilentHosts: []string{victim}}
+		reportProgress()
+		spares, areUrgent := h.listImageCopies(image)
+		if len(spares) != 1 || !areUrgent || slices.Contains(listHosts(job), spares[0]) {
+			t.Fatalf("the copies go to %v (urgent: %t), expected an urgent one to a spare host", spares, areUrgent)
+		}
+		// A new plan would now prefer the other spare host.
+		h.agents[spares[0]].load = &gangpb.HostLoad{Noise: 0.5, AverageNoise: 0.5}
+		h.advance(10 * time.Second)
+		expected := spares
+		if hostReturns {
+			h.agents[victim].state, progress.Outage, expected = agentRunning, nil, nil
+			reportProgress()
+		}
+		h.advance(time.Minute)
+		if destinations, _ := h.listImageCopies(image); !slices.Equal(destinations, expected) {
+			t.Errorf("host returns: %t; the copies go to %v, expected %v", hostReturns, destinations, expected)
+		}
+		if host := h.getJob(job.GetId()).GetRanks()[rank].GetHost(); !hostReturns && host != spares[0] {
+			t.Errorf("rank %d restarts on %s, expected %s", rank, host, spares[0])
+		}
+	}
 }

@@ -42,6 +42,8 @@ type job struct {
 	overtakeCount int
 	// wait is the zero value unless the job waits for a silent host or link.
 	wait jobWait
+	// restartHosts is the standby plan with which the previous incarnation ended, or nil. It is indexed by VM.
+	restartHosts []string
 	// startDuration is how long the newest incarnation took to start, if this term has seen that.
 	startDuration time.Duration
 	// startAt delays the next incarnation.

@@ -78,6 +78,7 @@ func (c *Core) releaseJob(j *job, trigger jobTrigger, reason string) {
 	j.Migration, j.NetworkSecret = nil, nil
 	j.progress, j.cut, j.waitReason, j.waitingSince = nil, nil, "", c.uptime
 	c.setReplicas(j, nil)
+	j.restartHosts = j.wait.standby.hosts
 	c.endWait(j)
 	c.cancelCall(&j.drainCall)
 	j.evacuation = evacuation{}

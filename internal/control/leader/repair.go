@@ -60,6 +60,8 @@ type imageCopy struct {
 	hosts []string
 	// stores is indexed like hosts.
 	stores []storeInstance
+	// isUrgent marks the copy for a planned restart.
+	isUrgent bool
 }
 
 // findImage returns nil if the job no longer needs the image.
@@ -92,6 +94,7 @@ func (l copyList) listBusyHosts() []string {
 // A holder that is down stays listed, because its copy counts again when it returns.
 func (r *repairer) repairImages() {
 	r.cancelObsoleteCopies()
+	r.fetchStandbyImages()
 	cluster := r.core.buildCluster((*host).isSchedulable)
 	hasSeveralRacks := r.spansRacks(r.listHostNames((*host).isSchedulable))
 	for _, j := range r.jobs {
@@ -100,8 +103,8 @@ func (r *repairer) repairImages() {
 				return
 			}
 			// The next checkpoint of a placed job gets two racks from its plan.
-			isDue := r.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && r.isInOneRack(image) || r.findStandbyHost(j, key, image) != nil
-			if isDue && r.hasReached(j.repairAt) && !r.copies.contains(j, key) {
+			isDue := r.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && r.isInOneRack(image)
+			if isDue && r.hasReached(j.repairAt) && !r.copies.contains(j, key) && r.findStandbyHost(j, key, image) == nil {
 				r.startRepair(cluster, j, key, image)
 			}
 		}
@@ -183,12 +186,6 @@ func (r *repairer) startRepair(cluster *scheduler.Cluster, j *job, key imageKey,
 	if !slices.ContainsFunc(sources, func(name string) bool { return !slices.Contains(busy, name) }) {
 		return
 	}
-	if standbyHost := r.findStandbyHost(j, key, image); standbyHost != nil {
-		if !slices.Contains(busy, standbyHost.name) {
-			r.startCopy(j, key, image, standbyHost, sources)
-		}
-		return
-	}
 	request := scheduler.ReplicaRequest{
 		SourceRack:    r.getRack(append(r.listCountedHolders(image), sources...)[0]),
 		SizeBytes:     image.GetSizeBytes(),
@@ -208,7 +205,7 @@ func (r *repairer) startRepair(cluster *scheduler.Cluster, j *job, key imageKey,
 }
 
 func (r *repairer) startCopy(j *job, key imageKey, image *gangpb.SavedImage, destination *host, sources []string) {
-	pending := &imageCopy{job: j, image: key, hosts: append([]string{destination.name}, sources...)}
+	pending := &imageCopy{job: j, image: key, hosts: append([]string{destination.name}, sources...), isUrgent: destination == r.findStandbyHost(j, key, image)}
 	available := &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes()}
 	pending.stores = []storeInstance{destination.getStoreInstance()}
 	for _, name := range sources {
@@ -216,6 +213,7 @@ func (r *repairer) startCopy(j *job, key imageKey, image *gangpb.SavedImage, des
 		pending.stores, available.Holders = append(pending.stores, source), append(available.Holders, &gangpb.Holder{Host: name, StoreId: source.storeID})
 	}
 	message := &gangpb.CopyImageRequest{JobId: j.GetId(), Generation: key.getGeneration(), Image: available, Addresses: r.collectAddresses(sources)}
+	message.IsUrgent = pending.isUrgent
 	r.core.withdrawSurplusCopy(j, destination.name, image)
 	message.IsRestored, message.AbortedGeneration = j.predatesRestore(key.getGeneration()), j.record.GetAbortedGeneration()
 	timeout := minCopyTimeout + time.Duration(image.GetSizeBytes()/minCopyBytesPerSecond)*time.Second

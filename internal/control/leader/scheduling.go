@@ -99,6 +99,9 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 			continue
 		}
 		request := c.buildRequest(j)
+		if j.restartHosts != nil {
+			request.PreviousHosts = j.restartHosts
+		}
 		cluster.Release(c.listHeldSlots(j), request.Demand)
 		hosts, err := c.placeRestart(cluster, j, request)
 		if err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 // While a job waits, the leader plans its restart. Admissions and migrations leave the plan's spare slots free, and
-// repairs copy the ranks' images there, where the restart then finds them. No VM is loaded before the restart, which
+// their hosts fetch the ranks' images. The restart then follows the plan. No VM is loaded before the restart, which
 // thus uses the newest checkpoint like any other. A job that must restart now may take the slots.
 
 // standbyPlanInterval bounds how often the restart of a job that is not overdue is planned.
@@ -23,15 +23,22 @@ type standby struct {
 	hosts []string
 	// spareSlots has the host of each slot that the plan needs beyond the job's own.
 	spareSlots []string
+	// lostHosts were suspected when it was planned.
+	lostHosts []*host
 	// err is why the job cannot restart, or nil.
 	err error
 }
 
 // updateStandby replaces the job's standby, in the ledger and in cluster.
-func (c *Core) updateStandby(cluster *scheduler.Cluster, j *job, links []*statepb.Link) {
+func (c *Core) updateStandby(cluster *scheduler.Cluster, j *job, evidence *silence) {
 	cluster.Release(j.wait.standby.spareSlots, j.getDemand())
-	planned := standby{}
-	planned.hosts, planned.err = c.planRestart(cluster, j, links)
+	// The hosts of the previous plan are fetching the images already, so it stands unless a lost host has returned.
+	preferredHosts := j.wait.standby.hosts
+	if preferredHosts == nil || slices.ContainsFunc(j.wait.standby.lostHosts, (*host).isLive) {
+		preferredHosts = listRankHosts(j.Job)
+	}
+	planned := standby{lostHosts: evidence.hosts}
+	planned.hosts, planned.err = c.planRestart(cluster, j, preferredHosts, evidence.links)
 	ownCounts := countNames(listRankHosts(j.Job))
 	for _, name := range planned.hosts {
 		if ownCounts[name]--; ownCounts[name] < 0 {
@@ -58,18 +65,14 @@ func (c *Core) setStandby(j *job, next standby) {
 
 // planRestart returns the hosts on which the job would restart now, without both ends of any of links.
 // It returns no hosts and no error if the job would first preempt others.
-func (c *Core) planRestart(cluster *scheduler.Cluster, j *job, links []*statepb.Link) ([]string, error) {
+func (c *Core) planRestart(cluster *scheduler.Cluster, j *job, preferredHosts []string, links []*statepb.Link) ([]string, error) {
 	if reason := c.findBlockingReason(cluster, j); reason != "" {
 		return nil, errors.New(reason)
 	}
 	links = slices.Concat(links, c.listBrokenLinks(j))
 	request, released := c.buildRequest(j), cluster.Clone()
-	request.PreviousHosts, request.AvoidHosts, request.KeepSpare = listRankHosts(j.Job), mergeNames(rankLinkEnds(links), j.record.GetSuspectHosts()), false
-	released.Release(request.PreviousHosts, request.Demand)
-	// The hosts of the previous plan are fetching the images already.
-	for index, name := range j.wait.standby.hosts[:min(len(j.wait.standby.hosts), len(request.Holders))] {
-		request.Holders[index] = slices.Insert(request.Holders[index], 0, name)
-	}
+	request.PreviousHosts, request.AvoidHosts, request.KeepSpare = preferredHosts, mergeNames(rankLinkEnds(links), j.record.GetSuspectHosts()), false
+	released.Release(listRankHosts(j.Job), request.Demand)
 	hosts, err := released.Place(request)
 	if err == nil {
 		if link := findUsedLink(links, hosts); link != nil {
@@ -113,14 +116,54 @@ func hasFreeSlots(cluster *scheduler.Cluster, slots []string, demand scheduler.R
 	return true
 }
 
-// findStandbyHost returns the host that must fetch image for the job's planned restart, or nil.
+// getPlannedHost returns where the VM with this index runs or is to restart, or "".
+func (j *job) getPlannedHost(index imageName) string {
+	switch {
+	case j.wait.standby.hosts != nil:
+		return j.wait.standby.hosts[index]
+	case j.isPlaced():
+		return j.GetRanks()[index].GetHost()
+	case j.restartHosts != nil:
+		return j.restartHosts[index]
+	}
+	return ""
+}
+
+// findStandbyHost returns the host that must fetch image for the planned restart of a job that stands still, or nil.
 func (r *repairer) findStandbyHost(j *job, key imageKey, image *gangpb.SavedImage) *host {
 	planned := j.wait.standby.hosts
-	if planned == nil || key.name < 0 || key.findCheckpoint(j.Job) != j.GetCheckpoint() || planned[key.name] == j.GetRanks()[key.name].GetHost() {
+	if planned == nil || !j.wait.isStopped || key.name < 0 || key.findCheckpoint(j.Job) != j.GetCheckpoint() || planned[key.name] == j.GetRanks()[key.name].GetHost() {
 		return nil
 	}
 	if h := r.hostsByName[planned[key.name]]; h != nil && h.isSchedulable() && r.uptime >= h.avoidCopiesUntil && !slices.Contains(listHolderHosts(image), h.name) {
 		return h
 	}
 	return nil
+}
+
+// fetchStandbyImages starts the copies for planned restarts. They replace a slower copy of the same image, and no repair
+// counts against their limit. One that is still in progress at the restart continues, so that its blocks are not collected.
+func (r *repairer) fetchStandbyImages() {
+	r.cancelCopies(func(pending *imageCopy) bool {
+		if pending.isUrgent {
+			return pending.hosts[0] != pending.job.getPlannedHost(pending.image.name)
+		}
+		return r.findStandbyHost(pending.job, pending.image, pending.findImage()) != nil
+	})
+	for _, j := range r.jobs {
+		if j.wait.standby.hosts == nil {
+			continue
+		}
+		for key, image := range iterateJobImages(j.saved.GetJob()) {
+			destination := r.findStandbyHost(j, key, image)
+			if destination == nil || r.copies.contains(j, key) {
+				continue
+			}
+			busy := slices.DeleteFunc(slices.Clone(r.copies), func(pending *imageCopy) bool { return !pending.isUrgent }).listBusyHosts()
+			sources := r.listLiveHolders(image)
+			if !slices.Contains(busy, destination.name) && slices.ContainsFunc(sources, func(name string) bool { return !slices.Contains(busy, name) }) {
+				r.startCopy(j, key, image, destination, sources)
+			}
+		}
+	}
 }
