@@ -48,7 +48,7 @@ One run each, with 4 small ranks on 6 hosts, on a machine at a load of 50 to 150
 | `EIO` on a rank's host | | The rank moved, with no restart and no aborted cut |
 | Frozen file system, on a rank's or a replica's host | | No restart; before, held for over 990 s and 280 s |
 | 0.5 MiB/s on a rank's host | 21 s, which includes the wait for the next save | Moved 1.5 s later; returned 10 s after the repair |
-| Frozen, on the coordinator's host | 8.4 s | Rolled back 15 s later |
+| Frozen, on the coordinator's host | 8.4 s | Rolled back 15 s later. No rescue can succeed there, so the least wait is now 2 s |
 | `EIO`, on the coordinator's host | 1.5 s | Rolled back at once, as before |
 | 1% loss | 5.3 s | Moved 3.3 s later; returned 23 s after the repair |
 | Outages of 5 s every 15 s | The third | Moved; no restart |

@@ -21,6 +21,9 @@ const (
 	minDiskWait             = 15 * time.Second
 	maxDiskWait             = time.Minute
 	minRescueBytesPerSecond = 32 << 20
+	// No rescue helps a coordinator, so its job waits only for the disk. The stall's detection was a part of that wait.
+	minCoordinatorDiskWait = 2 * time.Second
+	diskDetectionTime      = 8 * time.Second
 )
 
 // evacuation is the state of one incarnation's departure from hosts.
@@ -143,7 +146,13 @@ func (c *Core) hasDiskWaitEnded(j *job) bool {
 		return true
 	}
 	if j.evacuation.diskDeadline == 0 {
-		j.evacuation.diskDeadline = c.uptime + min(max(j.progress.GetWorkAtRisk().AsDuration(), minDiskWait), maxDiskWait)
+		workAtRisk := j.progress.GetWorkAtRisk().AsDuration()
+		wait := max(workAtRisk, minDiskWait)
+		if c.hostsByName[j.GetCoordinator()].avoidsDisk() {
+			workBeforeStall := workAtRisk - diskDetectionTime
+			wait = max(workBeforeStall-diskDetectionTime, minCoordinatorDiskWait)
+		}
+		j.evacuation.diskDeadline = c.uptime + min(wait, maxDiskWait)
 	}
 	movingBytes := uint64(len(j.GetMigration().GetRanks())) * uint64(j.getDemand().MemoryBytes)
 	return c.hasReached(j.evacuation.diskDeadline + time.Duration(movingBytes/minRescueBytesPerSecond)*time.Second)

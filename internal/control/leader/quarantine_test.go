@@ -198,14 +198,16 @@ func TestFaultyDiskTakesNoCopiesAndItsOwnAreRepaired(t *testing.T) {
 }
 
 func TestJobThatCannotLeaveAHungDiskRestartsElsewhere(t *testing.T) {
-	h := newHarness(t, 5)
-	job := h.run(newSpec(3))
-	h.reportFault(job.GetCoordinator(), gangpb.FaultDiskStalled)
-	h.advance(15 * time.Second)
-	h.expectJob(job, "running", 1, "")
-	h.advance(2 * time.Second)
-	if restarted := h.expectJob(job, "recovering", 2, "could not leave it: the reason"); slices.Contains(listHosts(restarted), job.GetCoordinator()) {
-		t.Errorf("the job restarted on %v, expected no rank on %s", listHosts(restarted), job.GetCoordinator())
+	for wait, selectHost := range map[time.Duration]func(*gangpb.Job) string{2 * time.Second: (*gangpb.Job).GetCoordinator, 15 * time.Second: findPeerHost} {
+		h := newHarness(t, 5)
+		job := h.run(newSpec(3))
+		h.reportFault(selectHost(job), gangpb.FaultDiskStalled)
+		h.advance(wait)
+		h.expectJob(job, "running", 1, "")
+		h.advance(2 * time.Second)
+		if restarted := h.expectJob(job, "recovering", 2, "could not leave it: the reason"); slices.Contains(listHosts(restarted), selectHost(job)) {
+			t.Errorf("the job restarted on %v, expected no rank on %s", listHosts(restarted), selectHost(job))
+		}
 	}
 }
 
