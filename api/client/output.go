@@ -95,7 +95,11 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 		if err != nil {
 			return err
 		}
-		return c.readOutputStream(ctx, address, &gangpb.DownloadOutputRequest{JobId: job.GetId(), RestoredInputs: restoredInputs}, download.onProgress, func(r io.Reader) (err error) {
+		request := &gangpb.DownloadOutputRequest{JobId: job.GetId(), RestoredInputs: restoredInputs}
+		if request.WrittenVersions, err = lease.ListWrittenVersions(); err != nil {
+			return err
+		}
+		return c.readOutputStream(ctx, address, request, download.onProgress, func(r io.Reader) (err error) {
 			// A repeated transfer does not report the backups of a failed one again.
 			earlierWarnings := download.summary.Warnings
 			download.summary, err = lease.ApplyChanges(ctx, r, options)

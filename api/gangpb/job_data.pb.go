@@ -346,8 +346,10 @@ type DownloadOutputRequest struct {
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	// Paths of inputs to send even if they are unchanged, because an output from before a resume replaced or removed them.
 	RestoredInputs [][]byte `protobuf:"bytes,10,rep,name=restored_inputs,json=restoredInputs" json:"restored_inputs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The versions of files that the client has from an earlier transfer. Their contents are left out.
+	WrittenVersions []uint64 `protobuf:"fixed64,11,rep,packed,name=written_versions,json=writtenVersions" json:"written_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DownloadOutputRequest) Reset() {
@@ -390,6 +392,13 @@ func (x *DownloadOutputRequest) GetJobId() string {
 func (x *DownloadOutputRequest) GetRestoredInputs() [][]byte {
 	if x != nil {
 		return x.RestoredInputs
+	}
+	return nil
+}
+
+func (x *DownloadOutputRequest) GetWrittenVersions() []uint64 {
+	if x != nil {
+		return x.WrittenVersions
 	}
 	return nil
 }
@@ -1098,11 +1107,12 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"W\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\"\x82\x01\n" +
 	"\x15DownloadOutputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12'\n" +
 	"\x0frestored_inputs\x18\n" +
-	" \x03(\fR\x0erestoredInputs\"\x1b\n" +
+	" \x03(\fR\x0erestoredInputs\x12)\n" +
+	"\x10written_versions\x18\v \x03(\x06R\x0fwrittenVersions\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"d\n" +
 	"\x0fReadLogsRequest\x12\x15\n" +

@@ -72,7 +72,7 @@ func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.Delive
 		}
 		var exportErr error
 		err := s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
-			exportErr = s.exportOutput(ctx, job, image, w, restoredInputs, publication)
+			exportErr = s.exportOutput(ctx, job, image, w, restoredInputs, jobfs.Additions{Publication: publication})
 			return exportErr
 		})
 		if errors.Is(exportErr, syscall.EPIPE) {

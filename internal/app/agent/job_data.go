@@ -17,6 +17,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/transport"
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
+	"github.com/gang-cluster/gang/internal/storage/jobfs"
 	"github.com/gang-cluster/gang/internal/storage/joblog"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 	"github.com/gang-cluster/gang/internal/storage/store"
@@ -95,7 +96,7 @@ func (s *jobDataService) DownloadOutput(request *gangpb.DownloadOutputRequest, s
 	}
 	return s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
 		writer := bufio.NewWriterSize(transport.ChunkWriter{Stream: stream}, chunkSize)
-		if err := s.exportOutput(ctx, job, image, writer, request.RestoredInputs, nil); err != nil {
+		if err := s.exportOutput(ctx, job, image, writer, request.RestoredInputs, jobfs.Additions{WrittenVersions: request.WrittenVersions}); err != nil {
 			return err
 		}
 		return writer.Flush()

@@ -18,7 +18,7 @@ import (
 
 // exportOutput writes the changes of job, whose job directory is directory. If the job has ended at a
 // checkpoint, its VMs never copied their home directories there, so those files come from their images.
-func (a *agent) exportOutput(ctx context.Context, job *gangpb.Job, directory sparse.Reader, w io.Writer, restoredInputs [][]byte, publication *jobfs.Publication) error {
+func (a *agent) exportOutput(ctx context.Context, job *gangpb.Job, directory sparse.Reader, w io.Writer, restoredInputs [][]byte, all jobfs.Additions) error {
 	var savedVMs []*gangpb.SavedImage
 	if job.State.IsFinal() {
 		savedVMs = job.Checkpoint.GetRanks()
@@ -47,7 +47,6 @@ func (a *agent) exportOutput(ctx context.Context, job *gangpb.Job, directory spa
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
-	all := jobfs.Additions{Publication: publication}
 	for _, part := range additions {
 		all.Files, all.Warnings = append(all.Files, part.Files...), append(all.Warnings, part.Warnings...)
 	}

@@ -13,6 +13,8 @@ import (
 type Additions struct {
 	Files    []AddedFile
 	Warnings []string
+	// WrittenVersions is the result of transfer.Lease.ListWrittenVersions.
+	WrittenVersions []uint64
 	// Publication, if set, selects and orders the changes.
 	Publication *Publication
 }

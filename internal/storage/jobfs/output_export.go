@@ -41,6 +41,7 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	} else {
 		finder.changes.Notes = notes
 	}
+	finder.omitWrittenVersions(additions.WrittenVersions)
 	var files []savedFile
 	for _, entry := range finder.changes.ListFiles() {
 		file, isAdded := addedContents[finder.files[entry]]

@@ -211,6 +211,26 @@ func TestJobOverwritesTheUnconfirmedOutputOfAnEarlierJobInALiveBase(t *testing.T
 	expectTree(t, first.workingDirectory, describeTree(createFiles(t.TempDir(), map[string]string{"forecast": "second night"})))
 }
 
+func TestRepeatedTransferHasOnlyChangedAndMissingFiles(t *testing.T) {
+	j, output := startJob(t, t.TempDir()), t.TempDir()
+	mount := j.mount(0, 0)
+	fetch := func() int {
+		j.checkpoint(mount)
+		lease := must(transfer.AcquireLease(context.Background(), output, "job", nil))
+		defer lease.Release()
+		var stream bytes.Buffer
+		check(ExportChangesWith(context.Background(), j.mergeImages(), Additions{WrittenVersions: must(lease.ListWrittenVersions())}, &stream))
+		return must(lease.ApplyChanges(context.Background(), &stream, transfer.ApplyOptions{})).WrittenFileCount
+	}
+	mount.runScript(t, "mkdir d; for name in kept same-time moved d/kept; do echo 1 >$name; touch -d @1000 $name; done")
+	expectEqual(t, "the files of the first transfer", fetch(), 4)
+	expectEqual(t, "the files of the second transfer", fetch(), 0)
+	mount.runScript(t, "echo 2 >same-time; touch -d @1000 same-time")
+	runOnHost(output, "mv moved mine")
+	expectEqual(t, "the files of the third transfer", fetch(), 2)
+	runOnHost(output, "rm mine; test $(cat kept same-time moved d/kept | tr -d '\\n') = 1211")
+}
+
 func TestMessageWaitsForTheFilesOfAllPaths(t *testing.T) {
 	j := startPublishingJob(t, nil, PublishedPaths{Trees: []string{"products"}})
 	j.mounts[1].writeText("early", "early")

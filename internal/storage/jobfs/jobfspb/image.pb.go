@@ -1240,6 +1240,8 @@ type Entry struct {
 	IsOmitted bool `protobuf:"varint,100,opt,name=is_omitted,json=isOmitted,proto3" json:"is_omitted,omitempty"`
 	// For an output file: it is extended in place, if its path has its beginning.
 	IsLog bool `protobuf:"varint,101,opt,name=is_log,json=isLog,proto3" json:"is_log,omitempty"`
+	// For an output file: if not 0, it is equal only for the same version of the same job at the same path.
+	VersionKey uint64 `protobuf:"fixed64,102,opt,name=version_key,json=versionKey,proto3" json:"version_key,omitempty"`
 	// For an input directory with a live base: the true path of that.
 	BasePath []byte `protobuf:"bytes,80,opt,name=base_path,json=basePath,proto3" json:"base_path,omitempty"`
 	// For an input that comes from a live base: when the job first changed it.
@@ -1429,6 +1431,13 @@ func (x *Entry) GetIsLog() bool {
 		return x.IsLog
 	}
 	return false
+}
+
+func (x *Entry) GetVersionKey() uint64 {
+	if x != nil {
+		return x.VersionKey
+	}
+	return 0
 }
 
 func (x *Entry) GetBasePath() []byte {
@@ -1877,7 +1886,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x12all_paths_sequence\x18) \x01(\x04R\x10allPathsSequence\x122\n" +
 	"\vbase_inputs\x18\x1e \x03(\v2\x11.gang.jobfs.EntryR\n" +
 	"baseInputs\x12$\n" +
-	"\x0ehas_base_locks\x18\x1f \x01(\bR\fhasBaseLocks\"\xec\b\n" +
+	"\x0ehas_base_locks\x18\x1f \x01(\bR\fhasBaseLocks\"\x8d\t\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -1900,7 +1909,9 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\fshared_input\x18F \x01(\rR\vsharedInput\x12\x1d\n" +
 	"\n" +
 	"is_omitted\x18d \x01(\bR\tisOmitted\x12\x15\n" +
-	"\x06is_log\x18e \x01(\bR\x05isLog\x12\x1b\n" +
+	"\x06is_log\x18e \x01(\bR\x05isLog\x12\x1f\n" +
+	"\vversion_key\x18f \x01(\x06R\n" +
+	"versionKey\x12\x1b\n" +
 	"\tbase_path\x18P \x01(\fR\bbasePath\x12*\n" +
 	"\x11first_change_time\x18Q \x01(\x03R\x0ffirstChangeTime\x12(\n" +
 	"\rappend_offset\x18R \x01(\x04H\x01R\fappendOffset\x88\x01\x01\x12!\n" +

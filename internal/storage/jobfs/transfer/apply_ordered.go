@@ -41,6 +41,7 @@ func (a *applier) installStagedEntry(staged stagedEntry) error {
 	if isExtended, err := a.extendLog(staged); isExtended || err != nil {
 		return err
 	}
+	a.markVersion(staged.entry, staged.temporaryPath, staged.localPath)
 	kind, err := a.installEntry(staged.entry, staged.temporaryPath, staged.localPath)
 	if err != nil {
 		return err
