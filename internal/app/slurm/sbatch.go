@@ -260,9 +260,22 @@ func (b *batchSubmission) buildTaskSpec(task *gangpb.ArrayTask) *gangpb.JobSpec 
 }
 
 func (b *batchSubmission) submitJob(ctx context.Context, spec *gangpb.JobSpec, isDryRun bool) (*gangpb.Job, error) {
-	return b.cluster.SubmitJob(ctx, spec, client.SubmitOptions{
+	job, err := b.cluster.SubmitJob(ctx, spec, client.SubmitOptions{
 		Stdin: io.NewSectionReader(strings.NewReader(b.script.text), 0, int64(len(b.script.text))), IsUnattended: true, DryRun: isDryRun,
 	})
+	if _, isInJob := b.cluster.(*jobCluster); err == nil && !isDryRun && !isInJob {
+		createLogDirectories(spec, job.GetNumber())
+	}
+	return job, err
+}
+
+// createLogDirectories precedes the job's start by the start-up time of a VM. A directory that the job creates itself has no
+// live base, so the job would not see the input that submitit puts beside the log after sbatch has returned.
+func createLogDirectories(spec *gangpb.JobSpec, number uint64) {
+	for _, log := range spec.GetPublishedLogs() {
+		path := gangpb.ExpandJobNumbers(log, number, spec.GetSlurm().GetArray().GetJobNumber())
+		_ = os.MkdirAll(filepath.Dir(path), 0o777) // scriptLauncher tries again, and reports the error.
+	}
 }
 
 // waitForJobs returns the highest exit code of the jobs, once their files are written.

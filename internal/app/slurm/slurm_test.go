@@ -318,6 +318,16 @@ func TestSharedLogIsCreatedOnceAndAppendedTo(t *testing.T) {
 	}
 }
 
+func TestLogDirectoriesExistWhenSbatchReturns(t *testing.T) {
+	directory := t.TempDir()
+	submitScript(t, directory, "sbatch -a 4-5%1 -o jobs/%A_%a/out -e errors/%j/err", "#!/bin/sh\n")
+	for _, name := range []string{"jobs/100_4", "jobs/100_5", "errors/100", "errors/101"} {
+		if _, err := os.ReadDir(filepath.Join(directory, name)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestRefusedArrayLeavesNoTask(t *testing.T) {
 	cluster := &fakeCluster{specLimit: 2}
 	output, err := runCommand(t, cluster, t.TempDir(), "sbatch -a 0-9 --wrap true", "")
