@@ -13,8 +13,11 @@ var publicationDemands = map[jobfs.PublicationDemand]workerpb.PublicationDemand{
 	jobfs.DemandAwaited: workerpb.PublicationDemand_PUBLICATION_DEMAND_AWAITED,
 }
 
-// GetPublishedPaths returns the job paths that spec publishes.
+// GetPublishedPaths returns the job paths that spec publishes. There are none unless hosts write its output.
 func GetPublishedPaths(spec *gangpb.JobSpec) jobfs.PublishedPaths {
+	if len(spec.GetOutputIdentities()) == 0 {
+		return jobfs.PublishedPaths{}
+	}
 	return jobfs.NewPublishedPaths(spec.GetWorkingDirectory(), spec.GetPublishedPaths(), spec.GetPublishedLogs())
 }
 

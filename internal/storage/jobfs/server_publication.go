@@ -163,8 +163,8 @@ func (s *Server) recordContentChange(c *call, node *inode, start uint64) {
 	}
 	state := &node.closeState
 	state.changeSequence = s.tree.takeSequence()
-	// A creation or truncation precedes the open that it is part of.
-	if state.isOpen = state.isOpen || c.request.GetOpen() != nil || c.request.GetCreate().GetOpen() != nil; !state.isOpen {
+	// A creation or truncation precedes the open that it is part of. A handle may be from an incarnation that tracked no closes.
+	if state.isOpen = state.isOpen || c.request.GetOpen() != nil || c.request.GetCreate().GetOpen() != nil || s.hasWriter(node); !state.isOpen {
 		s.recordCompletion(node, 0)
 		return
 	}
@@ -229,7 +229,7 @@ func (s *Server) releaseWriter(mount *attachment, node *inode) {
 
 // hasWriter ignores the destination of a migration while the source runs, because its handles may be outdated.
 func (s *Server) hasWriter(node *inode) bool {
-	for mount, open := range node.sharing.opens {
+	for mount, open := range node.getSharing().opens {
 		if open.writerCount > 0 && (!mount.isRestoring || !s.hasActiveMount(mount.rank)) {
 			return true
 		}
