@@ -23,7 +23,9 @@ Those need the states in `suspicion-and-eviction-plan.md`.
 The first scenario blocked either direction of a link at random, and failed in 1 of 15 seeds. The simulation delivers reports without acknowledgements, so the
 leader kept hearing hosts that it could not reach. TCP does not allow that, and the scenario now always blocks the reports.
 
-## Open: a new leader forgets extended timeouts
+## A new leader forgets extended timeouts
+
+`suspicion-and-eviction.md` has the solution that was built, which stores nothing.
 
 The simulation's seeds 410 and 1390 now resign with no partition of the leader. Hosts had a failure timeout of 12 s when the leader lost power, so they waited that long for it, while its
 successor had returned to 3 s, and gave them 10 s. A real agent leaves a silent manager after half of its timeout, so this needs 24 s there, or 12 s for a minority, which gets only 4 s.

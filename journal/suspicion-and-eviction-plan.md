@@ -1,6 +1,6 @@
 # Plan: separate suspicion from eviction
 
-Nothing here is built. Today three observers each turn 3 s of silence into a rollback: the leader (`checkSuspect`), the coordinator (`checkLiveness`, `observeHost`) and the
+`suspicion-and-eviction.md` has what was built from this plan. At b55ae3e, three observers each turn 3 s of silence into a rollback: the leader (`checkSuspect`), the coordinator (`checkLiveness`, `observeHost`) and the
 streams (`vnet/probe.go`). A partition of 5 s cost a job 66.6 s, and 7.3 s with a failure timeout of 60 s, so the ranks survive it. All three must change before a user gains anything.
 
 ## The leader's tables
