@@ -27,12 +27,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Job {{ $labels.job_name }} waits for a silent host or link, and has not restarted. gang jobs gives the reason."}
       - alert: GangHostQuarantined
-        expr: max by (host, fault) (gang_host_quarantined) == 1
+        expr: max by (fault) (gang_quarantined_hosts) > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Host {{ $labels.host }} is quarantined for {{ $labels.fault }}. See gang hosts."}
+        annotations: {summary: "Hosts in quarantine for {{ $labels.fault }}: {{ $value }}. See gang hosts."}
       - alert: GangHostFaultsExceedQuarantine
-        expr: count by (fault) (max by (host, fault) (gang_host_fault) unless on (host) gang_host_quarantined) > 0
+        expr: max by (fault) (gang_faulty_hosts) > 0
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "Hosts with {{ $labels.fault }} that are still in service: {{ $value }}. See gang hosts."}

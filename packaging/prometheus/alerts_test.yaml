@@ -51,15 +51,15 @@ tests:
   - name: one faulty host is quarantined, and another is not
     interval: 1m
     input_series:
-      - {series: 'gang_host_fault{instance="a", host="h1", fault="link"}', values: "1x10"}
-      - {series: 'gang_host_fault{instance="a", host="h2", fault="link"}', values: "1x10"}
-      - {series: 'gang_host_quarantined{instance="a", host="h1", fault="link"}', values: "1x10"}
+      - {series: 'gang_faulty_hosts{instance="a", fault="flapping"}', values: "0x10"}
+      - {series: 'gang_faulty_hosts{instance="a", fault="link"}', values: "1x10"}
+      - {series: 'gang_quarantined_hosts{instance="a", fault="link"}', values: "1x10"}
     alert_rule_test:
       - eval_time: 6m
         alertname: GangHostQuarantined
         exp_alerts:
-          - exp_labels: {severity: warning, host: h1, fault: link}
-            exp_annotations: {summary: "Host h1 is quarantined for link. See gang hosts."}
+          - exp_labels: {severity: warning, fault: link}
+            exp_annotations: {summary: "Hosts in quarantine for link: 1. See gang hosts."}
       - eval_time: 6m
         alertname: GangHostFaultsExceedQuarantine
         exp_alerts:

@@ -41,6 +41,7 @@ func RegisterManager(registerer prometheus.Registerer, getState func(context.Con
 			emit.setGauge("gang_under_replicated_images", "Saved images that lack a copy.", float64(state.UnderReplicatedImageCount))
 			emit.setGauge("gang_restore_pending", "Whether a restore of the managers keeps hosts from deleting checkpoints.", convertBool(state.IsRestorePending))
 			emitHosts(emit, state.Hosts)
+			emitFaults(emit, state.Hosts)
 			emitJobs(emit, state.Jobs)
 		}
 	})
@@ -113,7 +114,6 @@ func emitHosts(emit emitter, hosts []*gangpb.Host) {
 	var cpuCount, usedCPUCount, memoryBytes, usedMemoryBytes float64
 	for _, host := range hosts {
 		counts[host.GetState()]++
-		emitFaults(emit, host)
 		if host.GetState() == gangpb.HostState_HOST_STATE_READY {
 			cpuCount += float64(host.GetDescription().GetReservedCpuCount())
 			usedCPUCount += float64(host.GetReservedCpusUsed())
@@ -131,16 +131,20 @@ func emitHosts(emit emitter, hosts []*gangpb.Host) {
 	emit.setGauge("gang_reserved_memory_used_bytes", "Reserved memory of the ready hosts that jobs hold.", usedMemoryBytes)
 }
 
-func emitFaults(emit emitter, host *gangpb.Host) {
-	name, kinds := host.GetDescription().GetName(), map[gangpb.HostFaultKind]bool{}
-	for _, fault := range host.GetFaults() {
-		kinds[fault.GetKind()] = true
+func emitFaults(emit emitter, hosts []*gangpb.Host) {
+	quarantinedCounts, faultyCounts := map[gangpb.HostFaultKind]float64{}, map[gangpb.HostFaultKind]float64{}
+	for _, host := range hosts {
+		if quarantine := host.GetQuarantine(); quarantine != nil {
+			quarantinedCounts[quarantine.GetFault().GetKind()]++
+		} else if faults := host.GetFaults(); len(faults) > 0 {
+			faultyCounts[faults[0].GetKind()]++
+		}
 	}
-	for kind := range kinds {
-		emit.setGauge("gang_host_fault", "Faults of hosts that are up, whether or not they are quarantined.", 1, "host", name, "fault", kind.FormatName())
-	}
-	if quarantine := host.GetQuarantine(); quarantine != nil {
-		emit.setGauge("gang_host_quarantined", "Quarantined hosts.", 1, "host", name, "fault", quarantine.GetFault().GetKind().FormatName())
+	for number := range gangpb.HostFaultKind_name {
+		if kind := gangpb.HostFaultKind(number); kind != gangpb.HostFaultKind_HOST_FAULT_KIND_UNSPECIFIED {
+			emit.setGauge("gang_quarantined_hosts", "Quarantined hosts, by fault.", quarantinedCounts[kind], "fault", kind.FormatName())
+			emit.setGauge("gang_faulty_hosts", "Hosts that have a fault and are not quarantined.", faultyCounts[kind], "fault", kind.FormatName())
+		}
 	}
 }
 
