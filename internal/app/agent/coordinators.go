@@ -3,6 +3,7 @@ package agent
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/coordinator/driver"
@@ -60,9 +61,10 @@ func (c *coordinators) start(jobs []*gangpb.Job) {
 			incarnation := getIncarnation(job)
 			c.drivers[job.Id] = driver.Start(driver.Config{
 				Job: job, Leader: c.agent.control, Connect: c.agent.peers.Get, Publish: c.agent.events.publish,
-				FailureTimeout: &c.agent.failureTimeout,
-				GetLog:         func() *joblog.Log { return c.agent.worker.GetLog(incarnation) },
-				Logger:         c.agent.config.Logger.With("job", job.Id, "incarnation", job.Incarnation),
+				FailureTimeout:     &c.agent.failureTimeout,
+				GetLog:             func() *joblog.Log { return c.agent.worker.GetLog(incarnation) },
+				RecordUnpausedTime: func(unpausedTime time.Duration) { c.agent.worker.RecordUnpausedTime(incarnation, unpausedTime) },
+				Logger:             c.agent.config.Logger.With("job", job.Id, "incarnation", job.Incarnation),
 			})
 		}
 		c.drivers[job.Id].UpdateSignals(job.Signals)

@@ -93,7 +93,8 @@ type Coordinator struct {
 	failedDestinations []string
 	timeline           *timeline.Recorder
 	// ledger continues the account of the checkpoint from which the incarnation started.
-	ledger *goodput.Ledger
+	ledger       *goodput.Ledger
+	unpausedTime time.Duration
 }
 
 // New returns a coordinator for the incarnation in job. Its first effects start the ranks.

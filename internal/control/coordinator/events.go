@@ -105,6 +105,7 @@ type Completion struct {
 }
 
 func (t Tick) applyTo(c *Coordinator) {
+	c.countUnpausedTick()
 	c.detector.hostTimeout = cmp.Or(t.FailureTimeout, liveness.DefaultTimeout)
 	c.detector.configuredTimeout = cmp.Or(t.ConfiguredTimeout, liveness.DefaultTimeout)
 	if !c.isOver() {

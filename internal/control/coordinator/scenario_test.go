@@ -43,6 +43,7 @@ import (
 //	published checkpoint=ID                   the leader reports that this checkpoint is published
 //	stall                                     print the stall in the job's progress, and the time lost to stalls
 //	outage                                    print the outage in the job's progress, and the time lost to outages
+//	unpaused                                  print the time for which the ranks could run
 //	signal at=SECONDS [kill]                  record a signal that incarnation 1 got at this running time
 //	exit rank=N [code=N] [killed]
 //	checkpoint [suspend] | migrate rank=N to=HOST | cancel [forced]
@@ -101,6 +102,8 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 	case "outage":
 		progress := s.core.GetProgress()
 		s.lines = []string{fmt.Sprintf("for %v: %v; lost %.1fs", progress.Outage.GetDuration().AsDuration(), progress.Outage.ListHosts(), progress.TimeAccount.OutageSeconds)}
+	case "unpaused":
+		s.lines = []string{s.core.GetUnpausedTime().String()}
 	case "stall":
 		progress := s.core.GetProgress()
 		s.lines = []string{fmt.Sprintf("for %v; lost %.0fs", progress.StallDuration.AsDuration().Round(time.Second), progress.TimeAccount.StallSeconds)}

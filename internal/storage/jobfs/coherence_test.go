@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -96,6 +98,31 @@ func TestOnlyAPipeBetweenVMsIsRefused(t *testing.T) {
 		err := checkPipeUses("pipe", map[uint32]pipeUse{0: uses[0], 1: uses[1]})
 		expectEqual(t, fmt.Sprintf("refusal of %+v", uses), errors.Is(err, ErrPipeBetweenVMs), isRefused)
 	}
+}
+
+func TestWaitForPipePartnerCountsOnlyUnpausedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var fatalErrors []error
+		server := &Server{config: ServerConfig{OnFatal: func(err error) { fatalErrors = append(fatalErrors, err) }}}
+		expectErrorCount := func(unpausedTime time.Duration, expectedCount int) {
+			t.Helper()
+			server.RecordUnpausedTime(unpausedTime)
+			synctest.Wait()
+			expectEqual(t, fmt.Sprint("fatal errors at ", unpausedTime), len(fatalErrors), expectedCount)
+		}
+		completedPipe, splitPipe := &inode{}, &inode{}
+		server.recordPipeOpen(completedPipe, 0, unix.R_OK)
+		server.recordPipeOpen(completedPipe, 1, unix.W_OK)
+		expectErrorCount(time.Minute, 0)
+		time.Sleep(time.Hour)
+		expectErrorCount(time.Minute+pipePartnerTimeout-1, 0)
+		server.recordPipeOpen(completedPipe, 0, unix.W_OK)
+		server.recordPipeOpen(splitPipe, 0, unix.R_OK)
+		server.recordPipeOpen(splitPipe, 1, unix.W_OK)
+		expectErrorCount(time.Hour, 0)
+		expectErrorCount(time.Hour+pipePartnerTimeout, 1)
+		expectErrorCount(2*time.Hour, 1)
+	})
 }
 
 func TestBlockCacheDoesNotServeDamagedBytes(t *testing.T) {

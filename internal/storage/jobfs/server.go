@@ -68,8 +68,7 @@ type Server struct {
 	// conflict is the first ErrMappingConflict. No snapshot is taken while there are conflictingCalls.
 	conflict         error
 	conflictingCalls []*call
-	// pipeErrors has the named pipes whose ends are in different VMs so far.
-	pipeErrors map[*inode]error
+	splitPipes       map[*inode]*splitPipe
 
 	publication publicationState
 

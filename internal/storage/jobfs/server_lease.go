@@ -38,8 +38,7 @@ type sharingState struct {
 	lockWaiters []*call
 
 	// pipeUses is set for a named pipe, by rank.
-	pipeUses  map[uint32]pipeUse
-	pipeTimer *time.Timer
+	pipeUses map[uint32]pipeUse
 
 	// appender, if set, is the only mount that may append.
 	appender      *attachment

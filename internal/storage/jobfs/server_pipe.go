@@ -9,7 +9,7 @@ import (
 )
 
 // pipePartnerTimeout is how long the other end of a named pipe may take to be opened in the same VM,
-// once another VM has opened it.
+// once another VM has opened it. Outages, holds and the pauses of cuts and moves do not count.
 const pipePartnerTimeout = 10 * time.Second
 
 // ErrPipeBetweenVMs reports a named pipe with its ends in two VMs. Each kernel has its own buffer, so both would wait forever.
@@ -17,6 +17,14 @@ var ErrPipeBetweenVMs = errors.New("a named pipe cannot connect ranks of differe
 
 // pipeUse is how the VM of one rank has opened a named pipe.
 type pipeUse struct{ hasReader, hasWriter, hasReadWriter bool }
+
+// splitPipe is a named pipe whose ends are in different VMs so far.
+type splitPipe struct {
+	err error
+	// deadline is an unpaused time, or 0 until the next RecordUnpausedTime.
+	deadline   time.Duration
+	isReported bool
+}
 
 // lacksReader and lacksWriter report whether the VM's data can only be meant for, or expected from, another.
 func (u pipeUse) lacksReader() bool { return !u.hasReader && u.hasWriter != u.hasReadWriter }
@@ -32,33 +40,41 @@ func (s *Server) recordPipeOpen(node *inode, rank, access uint32) {
 	if len(sharing.pipeUses) < 2 || sharing.pipeUses[rank] == use {
 		return
 	}
-	if sharing.pipeTimer != nil {
-		sharing.pipeTimer.Stop()
-	}
-	delete(s.pipeErrors, node)
+	delete(s.splitPipes, node)
 	err := checkPipeUses(node.getPath(), sharing.pipeUses)
 	if err == nil {
 		return
 	}
-	if s.pipeErrors == nil {
-		s.pipeErrors = map[*inode]error{}
+	if s.splitPipes == nil {
+		s.splitPipes = map[*inode]*splitPipe{}
 	}
-	s.pipeErrors[node] = err
-	sharing.pipeTimer = time.AfterFunc(pipePartnerTimeout, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if err := s.pipeErrors[node]; err != nil && s.failure == nil && s.config.OnFatal != nil {
-			go s.config.OnFatal(err)
+	s.splitPipes[node] = &splitPipe{err: err}
+}
+
+// RecordUnpausedTime takes the total time for which the incarnation's ranks could run, and reports a named pipe whose
+// partner is overdue. It does not block: while the server is busy, that is left to a later call.
+func (s *Server) RecordUnpausedTime(unpausedTime time.Duration) {
+	if !s.mu.TryLock() {
+		return
+	}
+	defer s.mu.Unlock()
+	for _, pipe := range s.splitPipes {
+		if pipe.deadline == 0 {
+			pipe.deadline = unpausedTime + pipePartnerTimeout
 		}
-	})
+		if unpausedTime >= pipe.deadline && !pipe.isReported && s.failure == nil && s.config.OnFatal != nil {
+			pipe.isReported = true
+			go s.config.OnFatal(pipe.err)
+		}
+	}
 }
 
 // CheckPipes returns an ErrPipeBetweenVMs without waiting for pipePartnerTimeout. It follows the exit of all ranks.
 func (s *Server) CheckPipes() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, err := range s.pipeErrors {
-		return err
+	for _, pipe := range s.splitPipes {
+		return pipe.err
 	}
 	return nil
 }

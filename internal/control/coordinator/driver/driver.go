@@ -30,6 +30,8 @@ type Config struct {
 	Connect func(address string) (grpc.ClientConnInterface, error)
 	// GetLog returns the job's live log, or nil before it is open.
 	GetLog func() *joblog.Log
+	// RecordUnpausedTime regularly gets the result of Coordinator.GetUnpausedTime. It must not block.
+	RecordUnpausedTime func(time.Duration)
 	// Publish must not block.
 	Publish        func(*gangpb.Event)
 	FailureTimeout *liveness.Timeout
@@ -159,6 +161,7 @@ func (d *Driver) run() {
 		case <-progressDue:
 			effects, progressDue = coordinator.Effects{}, cadence.After(progressInterval)
 			d.progress.Store(core.GetProgress())
+			d.config.RecordUnpausedTime(core.GetUnpausedTime())
 		}
 	}
 }
