@@ -36,11 +36,16 @@ The output of a canceled job has what it wrote in its grace period, and the resu
 | **The resumed server reads the output's tree, which the record retains anyway, and the transfer keeps a hard link of what it displaces** | Chosen. It costs nothing until a resume. The price is hidden links beside the files of a job that failed and is never resumed |
 
 The first version asked the job's view for the resume point, which the view for a host's task lacks. The random link test found that in its second seed: the resume failed, and named the file.
+With 24 seeds it found two more. A successor that started before the last transfer saw what the undone output had created, so it now inherits the whiteouts. And a link that the undone output
+had replaced by a directory was taken for someone else's change, and stayed missing.
 
 ## Appends
 
 Comparing the tail with the file cannot tell a repeated transfer from another job that appended the same line. The record of a job's output is deleted with its final transfer, which may still be repeated.
 So the file itself has a record for each job, written before and after the append. What a rolled-back run appended is truncated if nothing follows it, and is a conflict otherwise.
+A file that the job creates with `O_APPEND` has a tail at offset 0. Without that, five of six array tasks that began one log ended in a conflict.
+
+Equal contents were no conflict at first. Three tasks that each raised a counter under `flock` then all succeeded, with a counter of 1. They now count if the job had read the file or taken a lock.
 
 ## Python
 
@@ -52,9 +57,37 @@ Importing numpy with three subpackages, 15 times in a job, alternating three tim
 | A virtual environment that the script activates | 138, 119, 136 | 132, 204, 148 |
 | A package in `PYTHONPATH` | 125, 142, 148 | 176, 211, 203 |
 
+Again at a load of 150, after the hosts began to confirm attributes and missing names themselves:
+
+| The environment in `$HOME` | b55ae3e | Now |
+|---|---|---|
+| Through the job directory | 118, 164, 139 | 817, 575, 697 |
+| A virtual environment | 126, 142, 132 | 154, 154, 154 |
+| The same in a batch job | 148, 174, 144 | 234, 158, 196 |
+| A package in `PYTHONPATH` | 144, 160, 132 | 185, 190, 194 |
+
+I expected the confirmation to halve the first row, and it gained nothing that this load let me see. It stays, because it takes those calls of all ranks off the one server. I have no profile of that row.
+
 A call through FUSE cannot meet 1.5 times: an import opens about 200 files, and the kernel may cache nothing that another rank or the host can change. So the libraries of an environment are read-only
 mounts of the host's directory, as all of `$HOME`'s directories were before. This is a search for markers, but a miss costs only time, and a wrong hit gives `EROFS`. The directories on the way to such a mount are
 cached in the kernel for a second; no rank can remove them.
+
+## Other costs
+
+The second of those runs, in µs for each of 500 files:
+
+| Call | b55ae3e | Now |
+|---|---|---|
+| Create in the working directory | 211, 180, 161 | 196, 197, 223 |
+| Rename there. `$HOME` is now a second root on that file system, so the call is notified | 454, 571, 352 | 900, 715, 903 |
+| Create in a linked directory, which has a live base and so no delegation | 215, 193, 196 | 1,137, 908, 1,515 |
+| Rename there | 505, 476, 500 | 1,436, 834, 1,285 |
+
+## What stays wrong
+
+A published file stays the job's own, so the job misses a later edit or removal (`directory/published-file-ignores-host-change`). The server knows what is published, and could turn such a file
+into a base link. But another host has written it, and an NFS client may cache the name's absence for a minute, in which the job's own file would vanish. The conversion needs proof that each
+host sees the published version, or a fallback to the job's copy that cannot be confused with a removal.
 
 ## Which directories are shared
 

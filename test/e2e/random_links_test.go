@@ -90,16 +90,19 @@ func TestRandomLinkScriptsMatchAPlainDirectory(t *testing.T) {
 		seedCount = 4
 	}
 	for seed := range seedCount {
-		for _, base := range []string{"live", "uploaded"} {
-			t.Run(fmt.Sprint("seed-", seed, "-", base), func(t *testing.T) { checkRandomLinks(t, rand.New(rand.NewPCG(seed, 1)), seed%2 == 1, base == "live") })
+		for _, base := range []string{[]string{"live", "live", "home", "home"}[seed%4], "uploaded"} {
+			t.Run(fmt.Sprint("seed-", seed, "-", base), func(t *testing.T) { checkRandomLinks(t, rand.New(rand.NewPCG(seed, 1)), seed%2 == 1, base) })
 		}
 	}
 }
 
-func checkRandomLinks(t *testing.T, random *rand.Rand, isSuccessorBatch, hasLiveBases bool) {
+func checkRandomLinks(t *testing.T, random *rand.Rand, isSuccessorBatch bool, base string) {
 	f, g, top := newFixture(t, defaultOptions), gates(t.TempDir()), tc.Must(filepath.EvalSymlinks(t.TempDir()))(t)
-	if !hasLiveBases {
+	switch base {
+	case "uploaded":
 		f.Environment = append(f.Environment, "GANG_UPLOAD_ROOTS=1")
+	case "home": // One live base has all directories, and the working directory is mounted in it.
+		f.Environment = append(f.Environment, "HOME="+top, "XDG_STATE_HOME="+t.TempDir())
 	}
 	header := fmt.Sprintf("TOP=%s\n%s", top, linkFunctions)
 	runLocally := func(script string) string { return runLocalScript(t, top, header+script+"\nexit 0\n") }

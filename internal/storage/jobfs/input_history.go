@@ -52,6 +52,7 @@ type pathChange struct {
 	groupID                *uint32
 	modificationTime       int64
 	baseFingerprints       []uint64
+	whiteout               *jobfspb.Whiteout
 }
 
 func newChainHistory() *chainHistory {
@@ -61,7 +62,7 @@ func newChainHistory() *chainHistory {
 
 func decodePathChange(saved *jobfspb.InheritedChange) *pathChange {
 	return &pathChange{
-		pathContents: pathContents{contentsAuthor: saved.ContentsAuthor}, baseFingerprints: saved.BaseFingerprints,
+		pathContents: pathContents{contentsAuthor: saved.ContentsAuthor}, baseFingerprints: saved.BaseFingerprints, whiteout: saved.Whiteout,
 		modeAuthor: saved.ModeAuthor, mode: saved.Mode, groupID: saved.GroupId, timeAuthor: saved.TimeAuthor, modificationTime: saved.ModificationTime,
 	}
 }
@@ -71,7 +72,7 @@ func (h *chainHistory) encodeInto(manifest *jobfspb.InputManifest) {
 	for _, name := range slices.Sorted(maps.Keys(h.paths)) {
 		c := h.paths[name]
 		manifest.InheritedChanges = append(manifest.InheritedChanges, &jobfspb.InheritedChange{
-			Path: []byte(name), ContentsAuthor: c.contentsAuthor, IsRemoved: c.isRemoved(), BaseFingerprints: c.baseFingerprints,
+			Path: []byte(name), ContentsAuthor: c.contentsAuthor, IsRemoved: c.isRemoved(), BaseFingerprints: c.baseFingerprints, Whiteout: c.whiteout,
 			ModeAuthor: c.modeAuthor, Mode: c.mode, GroupId: c.groupID, TimeAuthor: c.timeAuthor, ModificationTime: c.modificationTime,
 		})
 	}
@@ -141,7 +142,9 @@ func (h *chainHistory) mergeHistory(next *chainHistory) error {
 		if existing.entry != nil {
 			h.writtenPathCount--
 		}
+		whiteout := joinWhiteouts(existing.whiteout, added.whiteout)
 		h.mergeChange(existing, added, next)
+		existing.whiteout = whiteout
 		if existing.entry != nil {
 			h.writtenPathCount++
 		}

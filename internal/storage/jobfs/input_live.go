@@ -17,6 +17,32 @@ import (
 // A successor may start before or after the output of its ancestors is written to a live base. So it has their
 // files as inputs, and whiteouts for every version that they have replaced or removed.
 
+// addOwnWhiteouts passes on those at and below directory, because the predecessor's output from before a resume may still be in the base.
+func (s succession) addOwnWhiteouts(history *chainHistory, directory *inode, jobPath string) {
+	for name, whiteout := range directory.children.whiteouts {
+		childPath := path.Join(jobPath, name)
+		if entry := directory.children.byName[name]; (entry == nil || entry.child.base == nil) && !s.isSeparate(childPath) {
+			change := history.beginChange(s.relocatePath(childPath, ""), nil)
+			change.whiteout = joinWhiteouts(change.whiteout, whiteout)
+		}
+	}
+	for name, entry := range directory.children.byName {
+		if entry.child.children != nil {
+			s.addOwnWhiteouts(history, entry.child, path.Join(jobPath, name))
+		}
+	}
+}
+
+// listImportedPaths returns the directories and links of live bases that the job has changed something at or below. That output may have removed them.
+func (l *layer) listImportedPaths() (paths [][]byte) {
+	for _, input := range l.manifest.Entries {
+		if input.FirstChangeTime != 0 && !dirformat.IsRegular(input.Mode) {
+			paths = append(paths, input.Path)
+		}
+	}
+	return paths
+}
+
 // dropLiveChanges removes the changes in the roots that have a live base.
 func (h *chainHistory) dropLiveChanges(roots []transfer.Root) {
 	maps.DeleteFunc(h.paths, func(name string, _ *pathChange) bool {
@@ -50,10 +76,16 @@ func (t *tree) hideInheritedVersions(history *chainHistory) {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(history.paths)) {
-		if change := history.paths[name]; name != "." && change.contentsAuthor != 0 && len(change.baseFingerprints) > 0 {
-			if directory := t.findBaseDirectory(path.Dir(name), history); directory != nil {
-				t.addWhiteout(directory, &jobfspb.Whiteout{Name: []byte(path.Base(name)), Fingerprints: change.baseFingerprints})
-			}
+		change := history.paths[name]
+		whiteout := change.whiteout
+		if change.contentsAuthor != 0 && len(change.baseFingerprints) > 0 {
+			whiteout = joinWhiteouts(whiteout, &jobfspb.Whiteout{Name: []byte(path.Base(name)), Fingerprints: change.baseFingerprints})
+		}
+		if name == "." || whiteout == nil {
+			continue
+		}
+		if directory := t.findBaseDirectory(path.Dir(name), history); directory != nil {
+			t.addWhiteout(directory, whiteout)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func (s succession) buildHistory() *chainHistory {
 	if len(l.manifest.Ancestors) == 0 {
 		l.upgradeManifest()
 	}
-	changes := &findChanges(l.tree, l.manifest, changeOptions{isOmitted: s.isFollowerOfLink}).changes
+	changes := &findChanges(l.tree, l.manifest, changeOptions{restoredInputs: l.listImportedPaths(), isOmitted: s.isFollowerOfLink}).changes
 	ownModes, inheritedModes := transfer.IndexModes(changes.Entries), map[string]uint32{}
 	for _, input := range l.manifest.Entries {
 		if input.IsInherited {
@@ -144,6 +144,9 @@ func (s succession) buildHistory() *chainHistory {
 	}
 	s.markLinkedInputs()
 	s.addOwnChanges(history, changes, ownModes)
+	if l.tree.hasLiveBase {
+		s.addOwnWhiteouts(history, l.tree.inodes[rootInode], ".")
+	}
 	return history
 }
 

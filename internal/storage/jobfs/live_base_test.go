@@ -28,6 +28,17 @@ func startLiveJob(t *testing.T, base string) *testJob {
 	return j
 }
 
+// startSuccessor starts a job that runs after the last saved cut of first, which startLiveJob has started.
+func startSuccessor(t *testing.T, first *testJob) *testJob {
+	base := first.workingDirectory
+	second, writer := startLiveJob(t, base), sparsetest.NewWriter(nil)
+	overlay := Overlay{ReadImage: func(read func(sparse.Reader) error) error { return read(first.mergeImages()) }, WorkingDirectory: base, OutputDirectory: base}
+	check(OverlayInput(context.Background(), second.image, []Overlay{overlay}, writer, OverlayOptions{WorkingDirectory: base}))
+	second.image = writer.Finish()
+	second.restart()
+	return second
+}
+
 func importLiveDirectory(base string) *sparsetest.Image {
 	return packAndImport(base, transfer.PackOptions{HasLiveWorkingDirectory: true})
 }
@@ -113,8 +124,8 @@ func TestOpenBaseFileSurvivesItsRemovalAndARestart(t *testing.T) {
 }
 
 func TestReplayDoesNotSeeItsLaterOutput(t *testing.T) {
-	const view = "ls -R; cat log state removed/file edited"
-	base := createFiles(t.TempDir(), map[string]string{"log": "start\n", "state": "0\n", "removed/file": "kept\n", "edited": "input\n"})
+	const view = "ls -R; cat log link removed/file edited"
+	base := createFiles(t.TempDir(), map[string]string{"log": "start\n", "state": "0\n", "removed/file": "kept\n", "edited": "input\n", "link": "-> state"})
 	j := startLiveJob(t, base)
 	mount := j.mount(0, 0)
 	mount.runScript(t, "echo 1 >>log; echo early >published")
@@ -124,7 +135,7 @@ func TestReplayDoesNotSeeItsLaterOutput(t *testing.T) {
 	j.checkpoint(mount)
 	image, volumeImages := j.image, j.volumeImages
 
-	mount.runScript(t, "echo undone >>log; echo 1 >state; rm -r removed; mkdir results; echo done >results/flag; echo done >flag; echo job >edited")
+	mount.runScript(t, "rm link; mkdir link; echo undone >>log; echo 1 >state; rm -r removed; mkdir results; echo done >results/flag; echo done >flag; echo job >edited")
 	j.checkpoint(mount)
 	j.writeLiveOutput(false)
 	runOnHost(base, "echo user >new; mv new edited")
@@ -132,11 +143,13 @@ func TestReplayDoesNotSeeItsLaterOutput(t *testing.T) {
 	j.laterOutput, j.image, j.volumeImages = j.image, image, volumeImages
 	j.startServer()
 	mount = j.mount(0, 0)
-	expectEqual(t, "the resumed job's view", mount.runScript(t, view), ".: edited log removed state ./removed: file start 1 0 kept user")
+	expectEqual(t, "the resumed job's view", mount.runScript(t, view), ".: edited link log removed state ./removed: file start 1 0 kept user")
 	mount.runScript(t, "echo 2 >>log")
 	j.checkpoint(mount)
+	successor := startSuccessor(t, j).mount(0, 0)
+	expectEqual(t, "the view of a successor before the last output", successor.runScript(t, view), ".: edited link log removed state ./removed: file start 1 2 0 kept user")
 	j.writeLiveOutput(true)
-	expectTree(t, base, map[string]string{"log": `644 "start\n1\n2\n"`, "state": `644 "0\n"`, "removed": "directory 755", "removed/file": `644 "kept\n"`, "edited": `644 "user\n"`})
+	expectTree(t, base, map[string]string{"log": `644 "start\n1\n2\n"`, "state": `644 "0\n"`, "removed": "directory 755", "removed/file": `644 "kept\n"`, "edited": `644 "user\n"`, "link": "-> state"})
 }
 
 func TestResumeWithoutAnOriginalFailsByName(t *testing.T) {
@@ -185,11 +198,8 @@ func TestSuccessorSeesItsPredecessorInALiveBase(t *testing.T) {
 		mount := first.mount(0, 0)
 		mount.runScript(t, "rm -r deep/dir/removed tree; echo new >changed; mkdir out; echo 4 >out/result")
 		first.checkpoint(mount)
-		second, writer := startLiveJob(t, base), sparsetest.NewWriter(nil)
-		overlay := Overlay{ReadImage: func(read func(sparse.Reader) error) error { return read(first.mergeImages()) }, WorkingDirectory: base, OutputDirectory: base}
-		check(OverlayInput(context.Background(), second.image, []Overlay{overlay}, writer, OverlayOptions{WorkingDirectory: base}))
-		second.image = writer.Finish()
-		if second.restart(); isWrittenFirst {
+		second := startSuccessor(t, first)
+		if isWrittenFirst {
 			first.writeLiveOutput(true)
 		}
 		mount = second.mount(0, 0)

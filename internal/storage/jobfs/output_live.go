@@ -34,6 +34,7 @@ func (t *tree) detachBase(manifest *jobfspb.InputManifest) (notes []string) {
 	var discardedPaths []string
 	var prune func(directory *inode, jobPath string)
 	prune = func(directory *inode, jobPath string) {
+		maps.DeleteFunc(directory.children.whiteouts, func(name string, _ *jobfspb.Whiteout) bool { return isPrivate(path.Join(jobPath, name)) })
 		for _, entry := range slices.Collect(directory.children.iterateAfter(0)) {
 			name, node := path.Join(jobPath, entry.name), entry.child
 			switch isCache := entry.name == ".cache" || entry.name == "__pycache__"; {

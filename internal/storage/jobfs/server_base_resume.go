@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -134,7 +135,9 @@ func (s *Server) restoreBaseInput(ctx context.Context, input *jobfspb.Entry, lat
 		hasOriginalContents := hasVersion(current, input) || current != nil && laterEntry != nil && laterEntry.isInput &&
 			(isAppended && current.Size >= input.Size || laterEntry.child.version == 0 && hasVersion(current, laterEntry.child.describeVersion()))
 		isRemoved := current == nil && (laterEntry == nil || laterEntry.isBase)
-		if !hasOriginalContents && !isRemoved && (laterEntry == nil || !hasVersion(current, laterEntry.child.describeVersion())) {
+		isReplaced := laterEntry != nil && current != nil &&
+			(hasVersion(current, laterEntry.child.describeVersion()) || laterEntry.child.children != nil && dirformat.IsDirectory(current.Mode))
+		if !hasOriginalContents && !isRemoved && !isReplaced {
 			return nil
 		}
 		if dirformat.IsRegular(input.Mode) && input.Mode&dirformat.ModeUnreadable == 0 {
@@ -144,7 +147,7 @@ func (s *Server) restoreBaseInput(ctx context.Context, input *jobfspb.Entry, lat
 			defer file.Close()
 		}
 	}
-	if existing != nil && (existing.child.mode^input.Mode)&unix.S_IFMT != 0 {
+	if existing != nil && ((existing.child.mode^input.Mode)&unix.S_IFMT != 0 || !bytes.Equal(existing.child.symlinkTarget, input.SymlinkTarget)) {
 		s.dropBaseLink(existing)
 		existing = nil
 	}

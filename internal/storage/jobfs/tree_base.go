@@ -2,6 +2,7 @@ package jobfs
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -192,13 +193,19 @@ func (t *tree) addWhiteout(directory *inode, added *jobfspb.Whiteout) {
 	if children.whiteouts == nil {
 		children.whiteouts = map[string]*jobfspb.Whiteout{}
 	}
-	if existing := children.whiteouts[name]; existing == nil {
+	if children.whiteouts[name] == nil {
 		t.metadataBytes += dirformat.LinkCostBytes + len(name)
-	} else {
-		fingerprints := slices.Compact(slices.Sorted(slices.Values(slices.Concat(existing.Fingerprints, added.Fingerprints))))
-		added = &jobfspb.Whiteout{Name: added.Name, Fingerprints: fingerprints, OwnTimes: joinTimes(existing.OwnTimes, added.OwnTimes)}
 	}
-	children.whiteouts[name], directory.record = added, nil
+	children.whiteouts[name], directory.record = joinWhiteouts(children.whiteouts[name], added), nil
+}
+
+// joinWhiteouts returns one that hides what either does. Both may be nil.
+func joinWhiteouts(a, b *jobfspb.Whiteout) *jobfspb.Whiteout {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	fingerprints := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Fingerprints, b.Fingerprints))))
+	return &jobfspb.Whiteout{Name: b.Name, Fingerprints: fingerprints, OwnTimes: joinTimes(a.OwnTimes, b.OwnTimes)}
 }
 
 func (t *tree) clearWhiteouts(node *inode) {

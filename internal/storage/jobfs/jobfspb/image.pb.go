@@ -1607,7 +1607,9 @@ type InheritedChange struct {
 	// Fingerprints of the versions that the ancestors changed. A removal or an attribute applies only to an upload with one of them.
 	BaseFingerprints []uint64 `protobuf:"fixed64,8,rep,packed,name=base_fingerprints,json=baseFingerprints,proto3" json:"base_fingerprints,omitempty"`
 	// Belongs to mode_author.
-	GroupId       *uint32 `protobuf:"varint,9,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
+	GroupId *uint32 `protobuf:"varint,9,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
+	// What an ancestor's earlier output may have left in a live base, and its last one removes.
+	Whiteout      *Whiteout `protobuf:"bytes,30,opt,name=whiteout,proto3" json:"whiteout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,6 +1705,13 @@ func (x *InheritedChange) GetGroupId() uint32 {
 		return *x.GroupId
 	}
 	return 0
+}
+
+func (x *InheritedChange) GetWhiteout() *Whiteout {
+	if x != nil {
+		return x.Whiteout
+	}
+	return nil
 }
 
 type VolumeIndex_Object struct {
@@ -1930,7 +1939,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"importTime\x12@\n" +
 	"\x12inherited_removals\x18< \x03(\v2\x11.gang.jobfs.EntryR\x11inheritedRemovals\x12\x1c\n" +
 	"\tancestors\x18= \x03(\x06R\tancestors\x12H\n" +
-	"\x11inherited_changes\x18> \x03(\v2\x1b.gang.jobfs.InheritedChangeR\x10inheritedChangesJ\x04\b\x04\x10\x05\"\xca\x02\n" +
+	"\x11inherited_changes\x18> \x03(\v2\x1b.gang.jobfs.InheritedChangeR\x10inheritedChangesJ\x04\b\x04\x10\x05\"\xfc\x02\n" +
 	"\x0fInheritedChange\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
 	"\x0fcontents_author\x18\x02 \x01(\x06R\x0econtentsAuthor\x12\x1d\n" +
@@ -1943,7 +1952,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"timeAuthor\x12+\n" +
 	"\x11modification_time\x18\a \x01(\x03R\x10modificationTime\x12+\n" +
 	"\x11base_fingerprints\x18\b \x03(\x06R\x10baseFingerprints\x12\x1e\n" +
-	"\bgroup_id\x18\t \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
+	"\bgroup_id\x18\t \x01(\rH\x00R\agroupId\x88\x01\x01\x120\n" +
+	"\bwhiteout\x18\x1e \x01(\v2\x14.gang.jobfs.WhiteoutR\bwhiteoutB\v\n" +
 	"\t_group_idB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
 
 var (
@@ -2002,12 +2012,13 @@ var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	15, // 17: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
 	15, // 18: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
 	17, // 19: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	10, // 20: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 20: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	10, // 21: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
