@@ -50,6 +50,9 @@ func (s *Session) runSbatch(ctx context.Context, line commandLine) error {
 	if err != nil {
 		return err
 	}
+	// In a job, the directories would be that job's own, and would hide the new logs from it.
+	_, isInJob := cluster.(*jobCluster)
+	request.createsLogDirectories = !isInJob
 	batch := &batchSubmission{Session: s, cluster: cluster, request: request, script: script, common: common}
 	jobs, err := batch.submitJobs(ctx)
 	switch {
@@ -263,13 +266,13 @@ func (b *batchSubmission) submitJob(ctx context.Context, spec *gangpb.JobSpec, i
 	job, err := b.cluster.SubmitJob(ctx, spec, client.SubmitOptions{
 		Stdin: io.NewSectionReader(strings.NewReader(b.script.text), 0, int64(len(b.script.text))), IsUnattended: true, DryRun: isDryRun,
 	})
-	if _, isInJob := b.cluster.(*jobCluster); err == nil && !isDryRun && !isInJob {
+	if err == nil && !isDryRun && b.request.createsLogDirectories {
 		createLogDirectories(spec, job.GetNumber())
 	}
 	return job, err
 }
 
-// createLogDirectories precedes the job's start by the start-up time of a VM. A directory that the job creates itself has no
+// createLogDirectories follows the submission, which assigns number. A directory that the job creates itself has no
 // live base, so the job would not see the input that submitit puts beside the log after sbatch has returned.
 func createLogDirectories(spec *gangpb.JobSpec, number uint64) {
 	for _, log := range spec.GetPublishedLogs() {

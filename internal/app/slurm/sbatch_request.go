@@ -55,6 +55,8 @@ type batchRequest struct {
 	isSingleton  bool
 	// sharedLogs has the patterns of the logs that sbatch has created, and that no job truncates.
 	sharedLogs []string
+	// createsLogDirectories is set if sbatch creates the directories of the logs, instead of the job.
+	createsLogDirectories bool
 	// variables has the SLURM_ variables that follow from the options.
 	variables map[string]string
 }

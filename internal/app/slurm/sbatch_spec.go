@@ -22,18 +22,24 @@ import (
 
 // scriptLauncher is the program of a job of sbatch. Its standard input is the script. Its arguments are an open mode for
 // each log, the paths of the three streams, and the script's arguments. The logs are ordinary files of the job, so they roll back with it.
+// A `w` after the modes makes it wait up to 30 s for createLogDirectories.
 //
 // It runs in `bash -p`, which reads no start-up file and, unlike dash, passes exported functions such as `module` on.
+// Its variables have a prefix, because an assignment would change an exported variable of the same name.
 const scriptLauncher = `set -e
-directory=$(command -p mktemp -d /tmp/slurm-job.XXXXXX)
-command -p cat >"$directory/slurm_script"
-command -p chmod 700 "$directory/slurm_script"
-for log in "$3" "$4"; do [ -d "${log%/*}/" ] || command -p mkdir -p "${log%/*}"; done
+gang_directory=$(command -p mktemp -d /tmp/slurm-job.XXXXXX)
+command -p cat >"$gang_directory/slurm_script"
+command -p chmod 700 "$gang_directory/slurm_script"
+gang_poll_count=0
+for gang_log in "$3" "$4"; do
+	while [ "${1:2}" = w ] && [ ! -d "${gang_log%/*}/" ] && ((gang_poll_count++ < 300)); do command -p sleep 0.1; done
+	[ -d "${gang_log%/*}/" ] || command -p mkdir -p "${gang_log%/*}"
+done
 [ "${1:0:1}" = a ] || : >"$3"
 [ "${1:1:1}" = a ] || : >"$4"
 exec >>"$3"
 if [ "$4" = "$3" ]; then exec 2>&1; else exec 2>>"$4"; fi
-exec <"$2" "$directory/slurm_script" "${@:5}"`
+exec <"$2" "$gang_directory/slurm_script" "${@:5}"`
 
 // loginTimeout bounds the user's login scripts.
 const loginTimeout = 30 * time.Second
@@ -125,6 +131,9 @@ func (s *Session) completeSpec(common *gangpb.JobSpec, r *batchRequest, script b
 		} else {
 			modes += cmp.Or(r.variables[openModeVariable], "t")
 		}
+	}
+	if r.createsLogDirectories {
+		modes += "w"
 	}
 	program := spec.GetPrograms()[0]
 	program.Arguments = []string{"bash", "-p", "-c", escapePercent(scriptLauncher), "sbatch", modes, resolve(cmp.Or(r.getValue("input"), os.DevNull))}

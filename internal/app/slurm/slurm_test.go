@@ -304,7 +304,7 @@ func TestArrayTasksGetTheirIndexesAndDependencies(t *testing.T) {
 }
 
 func TestSharedLogIsCreatedOnceAndAppendedTo(t *testing.T) {
-	for options, expected := range map[string]string{"-a 0-1": `at ""`, "-a 0-1 --open-mode=append": `aa "old"`, "": `tt "old"`} {
+	for options, expected := range map[string]string{"-a 0-1": `atw ""`, "-a 0-1 --open-mode=append": `aaw "old"`, "": `ttw "old"`} {
 		directory := t.TempDir()
 		if err := os.WriteFile(filepath.Join(directory, "all"), []byte("old"), 0o600); err != nil {
 			t.Fatal(err)
@@ -325,6 +325,24 @@ func TestLogDirectoriesExistWhenSbatchReturns(t *testing.T) {
 		if _, err := os.ReadDir(filepath.Join(directory, name)); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestLauncherWaitsForTheLogDirectory(t *testing.T) {
+	directory := t.TempDir()
+	cluster := submitScript(t, directory, "sbatch -o %j/out", "#!/bin/sh\nexec cat 100/input\n")
+	program := cluster.specs[0].GetPrograms()[0]
+	command := &exec.Cmd{Path: program.GetPath(), Dir: directory, Stdin: strings.NewReader(cluster.scripts[0])}
+	for _, argument := range program.GetArguments() {
+		command.Args = append(command.Args, gangpb.ExpandJobNumbers(argument, 100, 0))
+	}
+	path, laterPath := filepath.Join(directory, "100"), filepath.Join(directory, "later")
+	if err := errors.Join(os.WriteFile(filepath.Join(path, "input"), nil, 0o600), os.Rename(path, laterPath), command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(300 * time.Millisecond)
+	if err := errors.Join(os.Rename(laterPath, path), command.Wait()); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -25,8 +25,8 @@ var (
 	standardTemporaryDirectories = []string{"/tmp", "/dev/shm", "/var/tmp"}
 	// systemDirectories hold the home directories of system accounts, such as /usr/sbin, which stay read-only.
 	systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/etc", "/opt"}
-	// runtimeFiles matches the names that MPI, OpenMP and language runtimes leave in temporary directories.
-	runtimeFiles = regexp.MustCompile(`^(ompi\.|openmpi-sessions|pmix|prte\.|vader_segment|sm_segment|mpich_sh|Intel_MPI_|ucx_|psm|sem\.|__KMP_|__pycache__$|hsperfdata_)`)
+	// runtimeFiles matches the names that MPI, OpenMP, language runtimes and sbatch leave in temporary directories.
+	runtimeFiles = regexp.MustCompile(`^(ompi\.|openmpi-sessions|pmix|prte\.|vader_segment|sm_segment|mpich_sh|Intel_MPI_|ucx_|psm|sem\.|__KMP_|__pycache__$|hsperfdata_|slurm-job\.)`)
 	cacheFiles   = regexp.MustCompile(`^(\.cache|__pycache__)$`)
 )
 
