@@ -62,3 +62,36 @@ func TestPublishedAttributesSurviveARenameAndItsReversal(t *testing.T) {
 	}
 	expectTree(t, j.workingDirectory, map[string]string{"key": `600 "old"`, "other": `644 "1\n"`})
 }
+
+func TestResumeRestoresInputsThatTheOutputGaveAnotherType(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"file": "kept", "link": "-> file", "tree/leaf": "leaf", "moved/leaf": "other"})
+	expected := describeTree(base)
+	j := startLiveJob(t, base)
+	resume := j.saveResumePoint()
+	j.runAndWriteOutput(t, "rm -r file link tree; mkdir file link; echo 1 >file/new; echo 2 >tree; mv moved target; ln -s target moved", false)
+	resume()
+	j.runAndWriteOutput(t, `test "$(ls | xargs) $(cat link tree/leaf moved/leaf)" = "file link moved tree keptleafother"`, true)
+	expectTree(t, base, expected)
+}
+
+func TestResumeRestoresADirectoryThatARenamedOneHasReplaced(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"restart/state": "newer", "restart/log": "newer", "old/state": "older", "old/log": "older"})
+	runOnHost(base, "touch -d @1600000000 old/*")
+	expected := describeTree(base)
+	j := startLiveJob(t, base)
+	resume := j.saveResumePoint()
+	j.runAndWriteOutput(t, "echo more >>restart/log; rm -r old; mv restart old", false)
+	resume()
+	j.runAndWriteOutput(t, "true", true)
+	expectTree(t, base, expected)
+}
+
+func TestResumedJobReplacesADirectoryByALinkAgain(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"data/grid": "grid"})
+	j := startLiveJob(t, base)
+	resume := j.saveResumePoint()
+	j.runAndWriteOutput(t, "mv data target; ln -s target data", false)
+	resume()
+	j.runAndWriteOutput(t, "mv data target; ln -s target data", true)
+	expectTree(t, base, map[string]string{"data": "-> target", "target": "directory 755", "target/grid": `644 "grid"`})
+}

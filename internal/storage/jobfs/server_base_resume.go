@@ -131,8 +131,8 @@ func (s *Server) restoreBaseInput(ctx context.Context, input *jobfspb.Entry, lat
 		if err != nil {
 			return fmt.Errorf("examine %s: %w", truePath, err)
 		}
-		current, isAppended := statuses[0], laterEntry != nil && laterEntry.isInput && laterEntry.child.live != nil && laterEntry.child.live.AppendOffset != nil
-		hasOriginalContents := hasVersion(current, input) || current != nil && laterEntry != nil && laterEntry.isInput &&
+		current, isAppended := statuses[0], laterEntry.isAtInputPath() && laterEntry.child.live != nil && laterEntry.child.live.AppendOffset != nil
+		hasOriginalContents := hasVersion(current, input) || current != nil && laterEntry.isAtInputPath() &&
 			(isAppended && current.Size >= input.Size || laterEntry.child.version == 0 && hasVersion(current, laterEntry.child.describeVersion()))
 		isRemoved := current == nil && (laterEntry == nil || laterEntry.isBase)
 		isReplaced := laterEntry != nil && current != nil &&
@@ -172,12 +172,17 @@ func (s *Server) restoreBaseInput(ctx context.Context, input *jobfspb.Entry, lat
 		s.tree.applyStatus(node, truePath, original)
 		s.tree.importFile(node)
 	}
-	if laterEntry != nil && laterEntry.isInput && laterEntry.child.live != nil && laterEntry.child.live.AppendOffset != nil {
+	if laterEntry.isAtInputPath() && laterEntry.child.live != nil && laterEntry.child.live.AppendOffset != nil {
 		// The next transfer takes back what the earlier one appended.
 		node.beginAppends()
 		node.version++
 	}
 	return nil
+}
+
+// isAtInputPath reports whether l, which may be nil, is an input of which no ancestor has been renamed.
+func (l *link) isAtInputPath() bool {
+	return l != nil && l.isInput && (len(l.parent.links) == 0 || l.parent.links[0].isAtInputPath())
 }
 
 func hasVersion(status *livebase.Status, version *jobfspb.Entry) bool {

@@ -135,7 +135,7 @@ func (a *applier) applyRemoval(candidate removal) error {
 		return nil
 	case info == nil || candidate.input != nil && a.root.isBelowLink(localPath):
 		// The job saw a directory in place of the link, so "rm -r link" removed the contents too.
-		if _, err := os.Lstat(a.root.getHostPath(localPath)); err == nil {
+		if _, err := os.Lstat(a.root.getHostPath(localPath)); err == nil && !a.isBelowOwnLink(localPath) {
 			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it is below a symbolic link", localPath))
 		}
 		return nil
@@ -175,6 +175,16 @@ func (a *applier) applyRemoval(candidate removal) error {
 		a.record.marks[localPath] = slices.DeleteFunc(a.record.marks[localPath], func(mark *jobfspb.OutputRecord_Mark) bool { return isMarkOf(mark, info) })
 	}
 	return ignoreAbsence(err)
+}
+
+// isBelowOwnLink reports whether an earlier transfer of the job has replaced an ancestor of localPath by a symbolic link.
+func (a *applier) isBelowOwnLink(localPath string) bool {
+	for ancestor := path.Dir(localPath); ancestor != path.Dir(ancestor); ancestor = path.Dir(ancestor) {
+		if info := a.statWithoutLinks(ancestor); info != nil {
+			return info.Mode().Type() == fs.ModeSymlink && a.readOrigin(ancestor, info).isOutput()
+		}
+	}
+	return false
 }
 
 // removeVersion removes localPath, and keeps a backup if it is no longer the expected version. A file is first
