@@ -33,3 +33,9 @@ A job that resubmits itself needs the managers, but it must not have its owner's
 
 A request ID from the script's arguments would merge two equal submissions that are both intended. So `sbatch` draws a random one, and waits for a commit that contains it before it sends anything.
 Every replay then continues the same process with the same ID. That costs one checkpoint for each call of `sbatch`, which the new job needs anyway to see the parent's files.
+
+## The directory of a log
+
+submitit creates `jobs/NUMBER` after `sbatch` has returned, and moves the task's input into it. The launcher created the same directory for the log. A directory of the job's own has no live base,
+so when the launcher was first, the task never saw its input: 2 of 20 runs on a busy machine. Creating it in `sbatch`, right after the submission, left 1 of 50, because the reply can be slower than the
+job's start. So the launcher also waits for it, for 30 s. With a delay of 3 s in `sbatch`, the check passes.
