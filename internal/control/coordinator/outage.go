@@ -72,7 +72,9 @@ func (c *Coordinator) beginOutage(startUptime time.Duration) {
 	c.mitigator.RecordPause(c.now.Add(-silence), c.now)
 	c.ledger.ReclassifyAsOutage(silence)
 	description := c.describeOutage()
-	c.emit(&gangpb.Event{Type: gangpb.EventOutageStarted, Host: description.ListHosts()[0], Message: "the ranks pause: " + description.FormatCause()})
+	// The coordinator's own host may be the one that is cut off.
+	message := fmt.Sprintf("the coordinator on %s pauses the ranks: %s", c.job.Coordinator, description.FormatCause())
+	c.emit(&gangpb.Event{Type: gangpb.EventOutageStarted, Host: description.ListHosts()[0], Message: message})
 	// A cut only stalls, but a switchover that fails restarts the job.
 	if c.migration != nil && c.migration.isInterruptible() {
 		c.endOperation(c.migration, errOutage)

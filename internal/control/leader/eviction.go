@@ -18,6 +18,8 @@ import (
 type jobWait struct {
 	// isStopped is false while the job may be running without the leader.
 	isActive, isStopped bool
+	// awaitsReport is set while the next report of the coordinator decides.
+	awaitsReport bool
 	// reason is shown as a part of the job's reason.
 	reason string
 	// graceUntil follows the last time at which the job could not restart. The hosts that make
@@ -155,7 +157,10 @@ func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence
 		}
 	}
 	if c.hasReached(max(deadline, j.wait.graceUntil)) {
-		c.giveUpWait(j, evidence)
+		// Only the coordinator knows of a silent link, which may have returned since its last report.
+		if j.wait.awaitsReport = len(evidence.links) > 0 && j.progressAt < deadline; !j.wait.awaitsReport {
+			c.giveUpWait(j, evidence)
+		}
 		return
 	}
 	c.setOutageReason(j, evidence, fmt.Sprintf("the job waits for up to %v", (min(deadline, finalAt)-evidence.startAt).Round(time.Second)))

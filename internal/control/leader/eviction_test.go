@@ -157,3 +157,28 @@ func TestStandbyReplacesARepairAndKeepsItsHostUntilTheRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReportFromAfterTheDeadlineEndsTheWaitForALink(t *testing.T) {
+	for _, linkReturns := range []bool{false, true} {
+		h := newHarness(t, 4)
+		job := h.runWithWorkAtRisk(newSpec(4))
+		coordinator := job.GetCoordinator()
+		report := func(outage *gangpb.Outage) {
+			progress := &gangpb.JobProgress{Incarnation: 1, WorkAtRisk: durationpb.New(10 * time.Second), Outage: outage}
+			h.check(h.core.Report(coordinator, h.agents[coordinator].session, &gangpb.HostReport{Progress: map[string]*gangpb.JobProgress{job.GetId(): progress}}))
+			h.flush()
+		}
+		silentHosts := []string{job.GetRanks()[3].GetHost()}
+		report(&gangpb.Outage{Duration: durationpb.New(9800 * time.Millisecond), SilentHosts: silentHosts})
+		h.advance(400 * time.Millisecond)
+		h.expectJob(job, "running", 1, "")
+		if linkReturns {
+			report(nil)
+			h.advance(time.Minute)
+			h.expectJob(job, "running", 1, "")
+		} else {
+			report(&gangpb.Outage{Duration: durationpb.New(10200 * time.Millisecond), SilentHosts: silentHosts})
+			h.expectJob(job, "recovering", 1, "cannot reach host")
+		}
+	}
+}

@@ -117,7 +117,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	}
 	for id, progress := range report.GetProgress() {
 		if j := h.jobs[id]; j != nil && j.GetCoordinator() == name {
-			if (progress.GetOutage() == nil) != (j.progress.GetOutage() == nil) {
+			if j.wait.awaitsReport || (progress.GetOutage() == nil) != (j.progress.GetOutage() == nil) {
 				c.requestReconcile()
 			}
 			c.excludeHeldTime(j, progress)
