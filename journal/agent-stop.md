@@ -20,6 +20,8 @@ at once, all had stopped after 6.2 s, and the job continued with no rollback.
 The leader first permitted the stop by the host's last reported load, as it completes a drain. The simulation found a rank that arrived and left between two heartbeats: the source stopped
 in the middle of the switchover, and the job rolled back. The agent now checks its own slots.
 
+The leader also gave up a job after four failed attempts. Six seconds of TCP resets used them up in 3.6 s, and the job rolled back, so the attempts must now span a minute.
+
 Ordering the agent's unit after the manager's would keep a leader up during a machine's shutdown. It was dropped, because a starting manager may wait for hosts.
 
 SIGINT keeps the old behavior. `gang down` stops the managers first, and would otherwise wait 8 s for a leader.

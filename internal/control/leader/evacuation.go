@@ -14,8 +14,10 @@ import (
 // Jobs leave a quarantined host, and one whose agent stops, by the steps of a drain. Unlike a drain, neither can wait forever.
 
 const (
-	// maxStopAttemptCount failed moves and cuts of a job let the agent stop without saving it.
+	// maxStopAttemptCount failed moves and cuts of a job let the agent stop without saving it, once they have failed
+	// for minStopRetryTime. A short fault would otherwise use them up.
 	maxStopAttemptCount = 4
+	minStopRetryTime    = time.Minute
 	// A job that cannot leave a faulty disk restarts once it has waited as long as the rollback costs, within these bounds.
 	// A move in progress adds the time of its memory at minRescueBytesPerSecond.
 	minDiskWait             = 15 * time.Second
@@ -30,6 +32,8 @@ const (
 type evacuation struct {
 	// failureCount counts the steps that have failed since one succeeded, while a host of the job was stopping.
 	failureCount int
+	// failedAt is the uptime of the first of those failures.
+	failedAt time.Duration
 	// diskDeadline is the uptime at which the job gives up waiting for a faulty disk, or 0.
 	diskDeadline time.Duration
 }
@@ -87,6 +91,9 @@ func (c *Core) planStopStep(j *job, source string) (proto.Message, error) {
 
 // recordEvacuationStep takes the result of a move or cut for a drain, a quarantine or a stop.
 func (c *Core) recordEvacuationStep(j *job, err error) {
+	if j.evacuation.failureCount == 0 {
+		j.evacuation.failedAt = c.uptime
+	}
 	if j.evacuation.failureCount++; err == nil || c.findJobHost(j, (*host).isStopping) == "" {
 		j.evacuation.failureCount = 0
 	}
@@ -109,7 +116,7 @@ func (c *Core) isStopBlocked(h *host) bool {
 	}
 	stayingCount := len(c.listHostNames(func(other *host) bool { return other.isLive() && !other.isStopping() }))
 	return slices.ContainsFunc(c.jobs, func(j *job) bool {
-		if !j.isPlaced() || j.isBatch() || j.evacuation.failureCount >= maxStopAttemptCount {
+		if !j.isPlaced() || j.isBatch() || j.evacuation.failureCount >= maxStopAttemptCount && c.hasReached(j.evacuation.failedAt+minStopRetryTime) {
 			return false
 		}
 		// The last cut of a job on another stopping host may need this one for its second copies.

@@ -408,6 +408,9 @@ func TestStopFallsBackFromAMoveToCutsAndThenGivesUp(t *testing.T) {
 		h.advance(2 * time.Second)
 		call, _ = findRequest[*gangpb.CheckpointRequest](h)
 	}
+	h.advance(50 * time.Second)
+	h.expectStopPermission(stopping, false)
+	h.advance(3 * time.Second)
 	h.expectStopPermission(stopping, true)
 }
 
