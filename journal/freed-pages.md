@@ -21,3 +21,8 @@ Only the last was built.
 A call takes 65-75 µs instead of 2, at a load average of 100 (four alternating runs). glibc's allocator never makes it. A ring of ranges in the guest library would
 remove the notification for dynamic programs, if an allocator that makes many such calls turns up. The ranges are the VM's, so all its processes reclaim them, which is harmless.
 After `mremap` has moved a range in a process that uses `MADV_FREE`, the guest library reports the new address. A static program's moved pages are missed.
+
+## The agent's own collapse
+
+The reproducer for relocated pages failed in 4 of 12 runs under load. Wrong guesses were large folios that reclaim cannot split, and the pre-copy. smaps showed `LazyFree` falling while `AnonHugePages` rose:
+the agent's `MADV_COLLAPSE` copies freed pages into an ordinary huge page. That could also kill a rank that never moved. The collapse now skips the recorded ranges.

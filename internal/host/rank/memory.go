@@ -48,7 +48,7 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 		} else if peakBytes >= collapsedBytes+minGrowthBytes || collapsedBytes > 0 && checkpointCount > 2*collapsedCount {
 			collapsedBytes, collapsedCount = peakBytes, checkpointCount
 			for _, member := range proctree.ListTree(pid) {
-				_ = memory.CollapseHugePages(r.ctx, member) // Small pages only make captures slower.
+				_ = memory.CollapseHugePages(r.ctx, member, r.vmConfig.FreedRanges.Overlaps) // Small pages only make captures slower.
 			}
 		}
 		select {

@@ -38,6 +38,16 @@ func (f *FreedRanges) RecordAdvice(arguments [6]uint64) (isFree bool) {
 	return true
 }
 
+// Overlaps reports whether extent may hold freed pages.
+func (f *FreedRanges) Overlaps(extent sparse.Extent) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.pending) > 0 {
+		f.united, f.pending = uniteExtents(f.united, f.pending), nil
+	}
+	return len(intersectExtents(f.united, []sparse.Extent{extent})) > 0
+}
+
 // takeRanges returns the sorted ranges since the previous call. f may be nil.
 func (f *FreedRanges) takeRanges() []sparse.Extent {
 	if f == nil {

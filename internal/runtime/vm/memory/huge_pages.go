@@ -31,8 +31,9 @@ func canUseHugePages() bool {
 // copies huge pages three times as fast (journal/memory-capture.md).
 //
 // It needs CAP_SYS_NICE and Linux 6.7. It works half of the time, because the process cannot change
-// its mappings during a collapse.
-func CollapseHugePages(ctx context.Context, pid int) error {
+// its mappings during a collapse. It skips the chunks for which isFreed is true, because a collapse turns
+// pages that MADV_FREE has released into ordinary ones.
+func CollapseHugePages(ctx context.Context, pid int, isFreed func(chunk sparse.Extent) bool) error {
 	if !probeScanFeatures().hasScan || !canUseHugePages() {
 		return nil
 	}
@@ -52,7 +53,7 @@ func CollapseHugePages(ctx context.Context, pid int) error {
 	}
 	failureCount := 0
 	for _, chunk := range chunks {
-		if !space.isExclusive(pageSet{chunk}) {
+		if isFreed(chunk) || !space.isExclusive(pageSet{chunk}) {
 			continue // A collapse would duplicate the pages that the process shares after a fork.
 		}
 		startTime := time.Now()

@@ -23,7 +23,7 @@ func TestCollapseAddsNoMemoryAndLosesNoChange(t *testing.T) {
 	f.fill(partial, chunkSize-pageSize, 3)
 	f.fill(full, chunkSize, 4)
 	before := scanChild(t, f)
-	if err := CollapseHugePages(t.Context(), f.process.Pid); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EPERM) {
+	if err := CollapseHugePages(t.Context(), f.process.Pid, func(sparse.Extent) bool { return false }); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EPERM) {
 		t.Skip(err)
 	} else {
 		check(t, err)
