@@ -16,7 +16,9 @@ import (
 type mounter struct {
 	// scaffolds are the tmpfs mounts that hold only mount points and generated files. They stay
 	// writable until seal is called.
-	scaffolds            []int
+	scaffolds []int
+	// hidingScaffolds are those of scaffolds that cover hidden directories.
+	hidingScaffolds      []int
 	temporaryDirectories []string
 	// writableTargets are those of Config.Mounts, whose contents the mounter must not replace.
 	writableTargets []string
@@ -62,7 +64,9 @@ func (m *mounter) coverDirectory(path string) error {
 // seal makes all scaffolds read-only.
 func (m *mounter) seal() error {
 	for _, descriptor := range m.scaffolds {
-		if err := unix.MountSetattr(descriptor, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
+		err := unix.MountSetattr(descriptor, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
+		// Linux detaches a mount, and then gives EINVAL, once the host has removed its mount point.
+		if isRemoved := errors.Is(err, unix.EINVAL) && slices.Contains(m.hidingScaffolds, descriptor); err != nil && !isRemoved {
 			return fmt.Errorf("make tmpfs read-only: %w", err)
 		}
 		unix.Close(descriptor)
@@ -139,7 +143,7 @@ func (m *mounter) hide(paths ...string) error {
 		case isUnreachable(err):
 			continue
 		case err == nil && info.IsDir():
-			m.covers[path], err = emptyDirectoryPath, m.coverDirectory(path)
+			m.covers[path], err = emptyDirectoryPath, m.hideDirectory(path)
 		case err == nil && !info.Mode().IsRegular():
 			err = m.bind(emptyFilePath, path) // What replaces a socket or a named pipe may be data.
 		case err == nil:
@@ -148,6 +152,18 @@ func (m *mounter) hide(paths ...string) error {
 		if err != nil {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
+	}
+	return nil
+}
+
+func (m *mounter) hideDirectory(path string) error {
+	scaffold, err := m.createScaffold(path)
+	if err != nil {
+		return err
+	}
+	m.hidingScaffolds = append(m.hidingScaffolds, scaffold.descriptor)
+	if err := moveTree(scaffold); !errors.Is(err, fs.ErrNotExist) { // The host may have just removed it.
+		return err
 	}
 	return nil
 }
