@@ -251,8 +251,8 @@ func (c *cluster) findBlockingReason(since time.Duration) string {
 	response, err := c.workload.Client.ListHosts(ctx, &emptypb.Empty{})
 	storeIDs := map[string]string{}
 	for _, host := range response.GetHosts() {
-		if host.State == gangpb.HostState_HOST_STATE_QUARANTINED {
-			// Its probation may outlast the round. A fault that persists renews the quarantine.
+		if host.GetQuarantine().GetFault().GetKind() == gangpb.FaultFlapping {
+			// Its probation exceeds waitTimeout. A host with any other kind of quarantine must return by itself.
 			_, _ = c.workload.Client.UndrainHost(ctx, &gangpb.HostRequest{Host: host.Description.Name})
 		}
 		if n := c.getNode(host.Description.Name); host.State == gangpb.HostState_HOST_STATE_READY && int(host.Description.AgentPid) == n.process.Pid {

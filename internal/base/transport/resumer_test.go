@@ -100,8 +100,12 @@ func (l *faultyLink) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+var listenerCount atomic.Uint32
+
+// listenOnLoopback uses a new IP address each time, so that no other listener gets the address and port of a closed one.
 func listenOnLoopback(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	index := listenerCount.Add(1)
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 77, byte(index>>8), byte(index))})
 	if err != nil {
 		t.Fatal(err)
 	}
