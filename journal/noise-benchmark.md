@@ -1,7 +1,5 @@
 # Noise that is defined by what it does to plain MPI
 
-**State: the mechanism works, and the calibration is unfinished.** No run of `gang` in the shape `dense` has been recorded with it.
-
 ## Problem
 
 The night's noise cost plain MPI 0 to 6% with 18 ranks of 768 MiB, and no rank moved in six runs. Such a benchmark cannot show whether the remedies work.
@@ -11,11 +9,11 @@ The goal is two levels, which leave plain MPI a goodput of 0.75 to 0.85 and of 0
 
 - One parameter, the coverage, sets the level. Each workload has its own, because their sensitivities differ by a factor of three.
 - Kinds, hosts and durations are shuffled in blocks of six. A run has only tens of episodes, so independent draws would let the seed decide its goodput. They were not tried.
-- Durations scale with `--duration`, so that short runs could calibrate long ones. That assumption is unverified, and doubtful: see below.
+- The median episode lasts 30 s. It first scaled with `--duration`, but then no move could pay in a short run. Plain MPI is calibrated with short episodes, which should not change its speed within one.
 - The static cpusets are affinity masks. The programs never change theirs, so a cgroup would add nothing.
 - The workloads are settings of `shallow_water`. Their quiet steps take 60 ms (`mixed`), 125 ms (`memory`) and 20 ms (`latency`).
 
-## Runs
+## First runs
 
 Plain MPI in `dense`, on 32 idle AMD EPYC CPUs, with `--duration` of 10 to 14 s. Each cell is a coverage and its goodputs, one seed each. All output was equal.
 
@@ -27,7 +25,7 @@ Plain MPI in `dense`, on 32 idle AMD EPYC CPUs, with `--duration` of 10 to 14 s.
 
 Values above 1 come from the reference: it lasted 2 to 5 s, and the first run on a fresh machine was up to 29% slower than later quiet steps.
 
-The present coverages extrapolate the last row linearly: 0.45 and 1 for `mixed`, 0.72 and 1 for `memory`, 0.24 and 0.58 for `latency`. Only the light one of `memory` was measured in its range.
+The coverages then extrapolated the last row linearly: 0.45 and 1 for `mixed`, 0.72 and 1 for `memory`, 0.24 and 0.58 for `latency`. Only the light one of `memory` was measured in its range.
 
 At fa3cfd5, one run each with `--duration 32s`, a new seed and a coverage of 1 gave **0.56 for `mixed` and 0.62 for `memory`** (0.46 and 0.55 against their own few quiet steps).
 The extrapolation had predicted 0.75 for `memory`, so longer episodes seem to cost more, and the light coverages may be too high for long runs.
@@ -39,10 +37,27 @@ The extrapolation had predicted 0.75 for `memory`, so longer episodes seem to co
   But 16 pinned workers also got only about 2.2 CPUs, where fair shares would give 6. So that was not the cause, or not the only one.
 - A model with fair shares predicted 0.5 for all three higher coverages of the last row. The median episode lasted 0.4 s there, which is three steps of `memory`, and includes the start of 16 processes.
 
+## Calibration
+
+The programs got so little CPU time because of autogrouping: all workers were in one session, and each rank in its own. With a session for each worker, they get 23 to 36% of their demand.
+At 31a1c0f, with episodes of 1.5 s and one seed each:
+
+| Workload | Coverage: goodput | Speed under real-time load; under a batch job | Light and heavy coverage |
+|---|---|---|---|
+| `mixed` | 0.55: 0.47. On a disturbed server, 0.15: 0.87 and 0.45: 0.47 against their own quiet steps | 0.26; 0.37 | 0.17, 0.52 |
+| `memory` | 0.6: 0.57 | 0.44; 0.46 | 0.24, 0.78 |
+| `latency` | 0.4: 0.41 | 0.04; 0.13 | 0.12, 0.33 |
+
+The coverages follow from those speeds and the chance that neither sequence is active on a host with ranks. Only `mixed` at 0.52 was confirmed, with a new seed and episodes of 30 s: 0.48.
+They were fixed after two runs of `gang` at a coverage of 0.6, and use none of its results.
+
+On one machine, the manager lost its leadership twice while the hosts saved to the same disk, and moves waited up to 4 s for it. Its directory is now in memory there.
+[direct-moves.md](direct-moves.md) has the breakdowns of `gang`.
+
 ## Next steps
 
-1. Calibrate with `--duration` of at least 2 minutes, a reference of 20 s before and after, and `--noise-kinds` for each kind alone. Longer episodes may need lower coverages. Confirm on new seeds.
-2. Find out why the programs get so little CPU time.
-3. If `memory` still cannot reach 0.5, add load on the memory bus, and judge it on separate machines.
-4. Record b55ae3e and both baselines. `cpusets` and `gang` have only been checked to work, with 2 small ranks on a loaded machine.
-5. Add a real ocean model, paired confidence intervals, and analytics as a ratio to the unthrottled run.
+1. Run whole blocks of six episodes, which take 7 minutes at the heavy level. A run of 70 s meets one to three episodes, so its seed decides its goodput.
+2. Confirm the other five coverages, and record `cpusets`.
+3. Analytics gets a quarter to a third of what it gets beside plain MPI, because the commodity zone has 2 of 8 CPUs even on a host without ranks. Lending it the idle reserved CPUs should recover most of that.
+   During a save the agent outranks it on those two, and one batch job began 17 s late beside a presave.
+4. Add a real ocean model, and paired confidence intervals.
