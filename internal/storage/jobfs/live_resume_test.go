@@ -95,3 +95,30 @@ func TestResumedJobReplacesADirectoryByALinkAgain(t *testing.T) {
 	j.runAndWriteOutput(t, "mv data target; ln -s target data", true)
 	expectTree(t, base, map[string]string{"data": "-> target", "target": "directory 755", "target/grid": `644 "grid"`})
 }
+
+func TestCreatedDirectoryShowsArrivalsAndHidesTheJobsRemovals(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	j.mounts[0].runScript(t, "mkdir -p out/deep; echo own >out/own; echo 1 >out/deep/removed; test ! -e out/other")
+	j.publish(Publication{})
+	runOnHost(j.workingDirectory, "echo other >out/other; echo first >out/log; echo 2 >out/deep/order")
+	expectEqual(t, "the arrivals", j.mounts[1].runScript(t, "rm out/deep/removed; echo job >>out/log; cat out/other out/deep/*"), "other 2")
+	runOnHost(j.workingDirectory, "echo second >>out/log")
+	j.checkpoint(j.mounts...)
+	j.restartMounts()
+	expectEqual(t, "the view after a restart", j.mounts[0].runScript(t, "mv out/deep done; mkdir out/deep; ls -R"), ".: done out ./done: order ./out: deep log other own ./out/deep:")
+	j.publish(Publication{IsFinal: true})
+	expectTree(t, j.workingDirectory, map[string]string{
+		"done": "directory 755", "done/order": `644 "2\n"`, "out": "directory 755", "out/deep": "directory 755",
+		"out/log": `644 "first\nsecond\njob\n"`, "out/other": `644 "other\n"`, "out/own": `644 "own\n"`,
+	})
+}
+
+func TestResumeHidesADirectoryWithABaseThatTheJobCreatedLater(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	resume := j.saveResumePoint()
+	j.mounts[0].runScript(t, "mkdir out; echo 1 >out/flag")
+	j.checkpoint(j.mounts...)
+	j.writeLiveOutput(false)
+	resume()
+	expectEqual(t, "the resumed job's view", j.mount(0, 0).runScript(t, "ls; mkdir out; ls out"), "")
+}

@@ -178,7 +178,7 @@ func (f *changeFinder) visitDirectory(entry *jobfspb.Entry, node *inode, isInput
 		case isInput && !f.isRestored[name] && f.options.isOmitted != nil && f.options.isOmitted(child):
 			delete(f.removedInputs, name)
 		default:
-			f.visitPath(name, child.child, isInput && child.isInput)
+			f.visitPath(name, child.child, isInput && child.isInput || child.isInputOfBase())
 		}
 	}
 	if isInput && !entry.IsRestoredInput && index > 0 && len(f.changes.Entries) == index+1 {

@@ -94,7 +94,7 @@ func (s *Server) hideLaterEntries(directory, later *inode) {
 		case entry.isBase:
 		case isSameDirectory:
 			s.hideLaterEntries(existing.child, entry.child)
-		case directory.base != nil && entry.child.base == nil:
+		case directory.base != nil && (entry.child.base == nil || entry.child.isCreatedDirectory()):
 			s.tree.hideOwnVersions(directory, name, entry.child)
 			if existing != nil && existing.isBase { // The next lookup finds it again, unless it is the output.
 				s.dropBaseLink(existing)
@@ -182,7 +182,7 @@ func (s *Server) restoreBaseInput(ctx context.Context, input *jobfspb.Entry, lat
 
 // isAtInputPath reports whether l, which may be nil, is an input of which no ancestor has been renamed.
 func (l *link) isAtInputPath() bool {
-	return l != nil && l.isInput && (len(l.parent.links) == 0 || l.parent.links[0].isAtInputPath())
+	return l != nil && l.isInput && (l.isInputOfBase() || len(l.parent.links) == 0 || l.parent.links[0].isAtInputPath())
 }
 
 func hasVersion(status *livebase.Status, version *jobfspb.Entry) bool {

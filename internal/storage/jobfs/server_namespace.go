@@ -117,6 +117,9 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
 	}
 	s.tree.addLink(c.node, string(create.Name), node, now)
+	if node.children != nil && s.config.PublishedPaths.All {
+		c.node.shareBase(string(create.Name), node)
+	}
 	s.updateFollowers(c.node, create.Name, now)
 	if !dirformat.IsRegular(node.mode) {
 		s.recordNewName(c.node, create.Name)

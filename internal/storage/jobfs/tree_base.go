@@ -129,10 +129,26 @@ func (n *inode) isBaseOnly() bool {
 	return n.base != nil && (n.children == nil || len(n.links) > 0 && n.links[0].isBase)
 }
 
+// shareBase gives a directory that the job has created in n a base, so that it shows what others put there once it is published.
+// A name that the job has used before gets none, because the host may still have the earlier entries there.
+func (n *inode) shareBase(name string, created *inode) {
+	if n.base != nil && n.children.whiteouts[name] == nil {
+		created.base = &baseState{reference: &jobfspb.BaseReference{Path: []byte(path.Join(n.base.getPath(), name))}}
+	}
+}
+
+// isCreatedDirectory reports whether n is a directory that the job has created or renamed.
+func (n *inode) isCreatedDirectory() bool {
+	return n.children != nil && len(n.links) > 0 && !n.links[0].isBase && !n.links[0].isInput
+}
+
+// isInputOfBase reports whether l has been imported at its current path: a directory with a base has never been renamed.
+func (l *link) isInputOfBase() bool { return l.isInput && l.parent.base != nil }
+
 // extendSavedTimes precedes each encoding of n, from which the job's output may be written.
 func (n *inode) extendSavedTimes() {
 	saved := n.live.GetSavedTimes()
-	if n.base != nil || saved != nil && (n.children != nil || isWithinTimes(saved, n.modificationTime)) {
+	if n.base != nil && !n.isCreatedDirectory() || saved != nil && (n.children != nil || isWithinTimes(saved, n.modificationTime)) {
 		return
 	}
 	n.updateLiveState(func(live *jobfspb.LiveState) {
@@ -304,7 +320,7 @@ func (t *tree) beginEntryChange(directory *inode, name string) {
 // hideBaseDirectory precedes the removal or renaming of an imported entry, if that is a directory with a base.
 // The host may have replaced it since the import.
 func (t *tree) hideBaseDirectory(entry *link) {
-	if entry.child.base == nil || entry.child.children == nil {
+	if node := entry.child; node.base == nil || node.children == nil || node.isCreatedDirectory() && node.base.reference.Inode == 0 {
 		return
 	}
 	fingerprints := []uint64{computeVersionFingerprint(entry.child.describeVersion())}
@@ -316,7 +332,7 @@ func (t *tree) hideBaseDirectory(entry *link) {
 
 // beginAppends precedes a write with O_APPEND. It matters only if that is the first change of a file from a live base.
 func (n *inode) beginAppends() {
-	if n.version == 0 && len(n.links) == 1 && n.links[0].isInput && n.getParent().base != nil && n.getParent().children.whiteouts[n.links[0].name] != nil {
+	if n.version == 0 && len(n.links) == 1 && n.links[0].isInputOfBase() && n.getParent().children.whiteouts[n.links[0].name] != nil {
 		n.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = new(n.size) })
 	}
 }
