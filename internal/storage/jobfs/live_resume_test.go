@@ -122,3 +122,40 @@ func TestResumeHidesADirectoryWithABaseThatTheJobCreatedLater(t *testing.T) {
 	resume()
 	expectEqual(t, "the resumed job's view", j.mount(0, 0).runScript(t, "ls; mkdir out; ls out"), "")
 }
+
+func TestResumeRestoresAFileWhoseReplacementByADirectoryWasInterrupted(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"state": "kept"})
+	j := startLiveJob(t, base)
+	resume := j.saveResumePoint()
+	j.runAndWriteOutput(t, "rm state; mkdir state", false)
+	runOnHost(base, "rmdir state")
+	resume()
+	j.runAndWriteOutput(t, "true", true)
+	expectTree(t, base, map[string]string{"state": `644 "kept"`})
+}
+
+func TestResumeTellsFilesOfEqualSizeAndTimeApart(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"a": "1", "b": "2"})
+	runOnHost(base, "touch -d @1600000000 a b")
+	j := startLiveJob(t, base)
+	resume := j.saveResumePoint()
+	for range 2 {
+		j.runAndWriteOutput(t, "mv a b", false)
+		resume()
+	}
+	j.runAndWriteOutput(t, "true", true)
+	expectTree(t, base, map[string]string{"a": `644 "1"`, "b": `644 "2"`})
+}
+
+func TestSecondResumeRestoresWhatTheUserWroteAfterTheFirstFailure(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"namelist": "wrong value"})
+	j := startLiveJob(t, base)
+	resume := j.saveResumePoint()
+	j.runAndWriteOutput(t, "echo job >namelist", false)
+	runOnHost(base, "printf fixed >edited; mv edited namelist")
+	resume()
+	j.runAndWriteOutput(t, "echo job >namelist", false)
+	resume()
+	j.runAndWriteOutput(t, "true", true)
+	expectTree(t, base, map[string]string{"namelist": `644 "fixed"`})
+}

@@ -134,7 +134,8 @@ func (s *Server) restoreBaseInput(ctx context.Context, input *jobfspb.Entry, lat
 		current, isAppended := statuses[0], laterEntry.isAtInputPath() && laterEntry.child.live != nil && laterEntry.child.live.AppendOffset != nil
 		hasOriginalContents := hasVersion(current, input) || current != nil && laterEntry.isAtInputPath() &&
 			(isAppended && current.Size >= input.Size || laterEntry.child.version == 0 && hasVersion(current, laterEntry.child.describeVersion()))
-		isRemoved := current == nil && (laterEntry == nil || laterEntry.isBase)
+		// An interrupted transfer may have removed the input without creating the directory that replaces it.
+		isRemoved := current == nil && (laterEntry == nil || laterEntry.isBase || laterEntry.child.children != nil)
 		isReplaced := laterEntry != nil && current != nil &&
 			(hasVersion(current, laterEntry.child.describeVersion()) || laterEntry.child.children != nil && dirformat.IsDirectory(current.Mode))
 		if !hasOriginalContents && !isRemoved && !isReplaced {
@@ -189,15 +190,16 @@ func hasVersion(status *livebase.Status, version *jobfspb.Entry) bool {
 	return status != nil && computeVersionFingerprint(describeBaseStatus(status)) == computeVersionFingerprint(version)
 }
 
-// openOriginal opens the hard link originalName that a transfer has left for truePath. isInPlace permits the file at truePath instead.
+// openOriginal opens the hard link originalName that a transfer has left for truePath. isInPlace permits the file at truePath if there is none.
+// The link comes first, because the output can have the size and time of the input.
 func (s *Server) openOriginal(ctx context.Context, truePath, originalName string, isInPlace bool) (file livebase.File, err error) {
 	err = unix.ENOENT
-	if isInPlace {
-		file, err = s.config.Base.Open(ctx, truePath)
-	}
 	for directory := truePath; errors.Is(err, unix.ENOENT) && directory != "/"; {
 		directory = path.Dir(directory)
 		file, err = s.config.Base.Open(ctx, path.Join(directory, originalName))
+	}
+	if errors.Is(err, unix.ENOENT) && isInPlace {
+		file, err = s.config.Base.Open(ctx, truePath)
 	}
 	if errors.Is(err, unix.ENOENT) {
 		err = fmt.Errorf("%w: the job's earlier run has replaced or removed %s, and its previous version %s is missing", ErrBaseChanged, truePath, originalName)

@@ -89,6 +89,10 @@ func (a *applier) needsOriginal(input *jobfspb.Entry) bool {
 // keepOriginals ignores errors: a resume that lacks an original fails, and names it.
 func (a *applier) keepOriginals(links map[string]string) {
 	for name, linkPath := range links {
+		// An earlier transfer may have kept a version that the user has since replaced.
+		if info := a.statWithoutLinks(name); info != nil && !a.readOrigin(name, info).isOutput() && !a.hasVersion(linkPath, info) {
+			_ = a.root.Remove(linkPath)
+		}
 		if a.root.createHardLink(name, linkPath) == nil {
 			a.unsyncedPaths[path.Dir(linkPath)] = true
 		}
