@@ -113,6 +113,16 @@ func TestCreatedDirectoryShowsArrivalsAndHidesTheJobsRemovals(t *testing.T) {
 	})
 }
 
+func TestCreatedDirectoryIsRemovedWithItsArrivals(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	j.mounts[0].runScript(t, "mkdir forcing")
+	j.publish(Publication{})
+	runOnHost(j.workingDirectory, "echo 1 >forcing/wind")
+	j.mounts[0].runScript(t, "test -e forcing/wind; rm -r forcing")
+	j.publish(Publication{IsFinal: true})
+	expectTree(t, j.workingDirectory, map[string]string{})
+}
+
 func TestResumeHidesADirectoryWithABaseThatTheJobCreatedLater(t *testing.T) {
 	j := startPublishingJob(t, nil, PublishedPaths{All: true})
 	resume := j.saveResumePoint()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -61,6 +62,10 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 			removals = append(removals, removal{localPath: string(input.Path), input: input})
 		}
 	}
+	// A directory that the job has created can hold inputs that arrived in it.
+	slices.SortStableFunc(removals, func(first, second removal) int {
+		return strings.Count(second.localPath, "/") - strings.Count(first.localPath, "/")
+	})
 	for _, candidate := range removals {
 		// "." and "/" are always listed, so this ends.
 		listedPath := candidate.localPath
