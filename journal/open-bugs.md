@@ -1,29 +1,55 @@
 # Open bugs
 
-The README's known issues give each trigger, effect and test. K numbers are those of the list of earlier caveats.
+The README's known issues give the trigger, effect and test of each expected failure. This file has what was tried, and the bugs without a test. No fix was tried for an expected failure that it omits.
 
 ## Tried
 
 | Bugs | Cause, and what was tried |
 |---|---|
-| Writes in `$HOME`; files that arrive in a root | Both need roots with a live base, which is designed but not built: [the host view](host-view.md), [mounts and roots](mounts-and-roots.md) |
-| A root that the host renames, replaces or removes | Its mount point is the host's own directory entry, so the mount moves or detaches. That is detected, and not prevented: [roots](roots.md) |
+| `published-file-ignores-host-change` | On NFS, a stale negative lookup would make the job's own file vanish: [live bases](live-base.md#what-stays-wrong) |
+| An uploaded root, or a run directory outside a live base, that the host replaces | Its mount point is the host's own directory entry, so the mount detaches. That is detected, and the job restarts: [roots](roots.md) |
 | Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
-| [static-blocked-vfork-fails-job](blocked-vfork.md), named pipes between VMs (K28) | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
-| A pipe keeps a rolled-back number | The exact fix needs early cuts on request: [the options](redirected-output.md#the-default-for-a-pipe) |
+| [static-blocked-vfork-fails-job](blocked-vfork.md), `held-named-pipe-fails-job` | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
+| `pipe-keeps-rolled-back-number` | The exact fix needs early cuts on request: [the options](redirected-output.md#the-default-for-a-pipe) |
 | `static-pie-file-changes-identity` | Such a program lies where the loader does, and makes the same calls, so the filter cannot tell them apart. Notifying both would expose every `dlopen` to `EINTR`. A second filter for that process cannot share the listener, and with `SECCOMP_RET_TRACE` its calls would fail once a debugger takes over. Refusing its moves would fail the many programs that compare no inode numbers. None was built |
 | `direct-read-into-mapping-lost` | The kernel drops the pinned page before the agent gets the write, and shows no pins. Looking for a thread in `read` at that time misses a read that has just ended, and AIO. Removing `O_DIRECT` would change what a program reads from NFS. None was built |
+| A reset of a stream between ranks restarts the job | Linux discards its unsent bytes: [resumable connections](resumable-connections.md) |
+| A host that falls silent between a move's commit and `Place` restarts the job | [The source outlives its assignment by 5 s](suspicion-and-eviction.md#still-a-rollback). `TestOutageInEachStepOfAnOperation` asserts the restart |
 
-## Not tried
+## Without a test
 
-- Every other expected failure.
-- Without a test: a static reader that exits can cause a false conflict of mappings for one round trip. Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. Without root, `SO_PEERCRED` of an accepted
-  connection names process 0. A background process that waits without end for a lock holds the job. A new leader forgets an extended failure timeout ([isolated leader](isolated-leader.md)).
-- Without a test: K19 (urgent pointers), K25 (AMX), K26 (reported goodput), K27, K30, K35, K36 and K40 (stalls seen under load),
-  K49 to K53, K55 and K58 (false failures, missed stragglers and holds at scale), K63 (missing events), K85.
-- Tests that failed once under load (K64 to K68), and the holes in the fault checker (K69 to K77). That checker still exempts a checkpoint request across a restart.
-- The contradictions X1 to X6, X8, X11 to X13, X15 and X16 between the promises and the caveats.
+These are in addition to the README's list. Most are known only from reading the code.
+
+| Area | Bug |
+|---|---|
+| Job directory | A static reader that exits can cause a false conflict of mappings for one round trip. A call can wait for a server with a storage error until the job restarts. The 20 s for which a probe of mappings waits for read-ahead count wall time, also in an outage |
+| Named pipes | A restart within the 10 s of a pipe between VMs forgets the earlier opens. A pipe that appears later in a host tree is writable |
+| Live bases | After the host replaces a root, a write can get `EROFS` for 1 s. A process in a directory that the host renames finds it removed. A failed job that is never resumed leaves `.gang-displaced-original-*` links. `..` needs no search permission |
+| Publication | A job that is being stopped never sends a message that follows a newly closed file |
+| Processes | Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. Without root, `SO_PEERCRED` of an accepted connection names process 0. A background process that waits without end for a lock holds the job. A killed agent can stay in state `D` until another starts |
+| Steps | A static `mpirun` is not replaced. Each slot fetches the whole PMI table, so a step's start sends a quadratic number of bytes. A small step can overtake a waiting one without limit |
+| Outages | A stream whose receive window was full can stay idle for as long as the outage lasted. Before Linux 6.15, an agent that stalls for 3 s in an outage can cost a restart. The standby fetches no job directory for a lost coordinator. An overloaded host can be evicted although it is healthy |
+| Faulty hosts | A job rolls back if its ranks are blocked in a write to a faulty disk, or its files there are unreadable or exceed `staging_memory`. A job that has written over an eighth of the disk's reserve can get `ENOSPC` while a save fills the disk. A link that is slow only for small messages or single hosts is not found |
+| Stalls | Not reported: ranks with spinning threads, and a step in which a rank waits in `MPI_Finalize`. A commit within 0.4 s of a stall's start counts as before it |
+| Managers | A holder that cannot write counts as confirming a cancellation. The order of commits across restores assumes correct clocks. An agent's event queue drops events while no manager leads |
+| Stragglers | None is found in a static program, or behind slow NFS. Reported goodput has been off by up to 0.11. Jobs whose polling ranks share CPUs with the agents can be held with no fault |
+| MPICH 5.0.2 | Receives from `MPI_ANY_SOURCE` hang over UCX's TCP transport, also under `mpirun`. Ranks use OFI by default |
+
+## Seen once or twice, cause unknown
+
+- On saturated links of 300 Mbit/s, a host crash during a restore left a job without a step for 75 s.
+- A move of a rank of 8 GiB on a machine of 31 GiB made hosts unreachable, probably for lack of memory.
+- With hundreds of network namespaces being created or a busy disk, commands took up to 35 s.
+- Under heavy load, `TestCrashOnLimitedLinks`, `TestReconnectionDoesNotGrowBuffers`, the end-to-end noise test and the systemd test each failed once. The QEMU guest locks up in some boots, so its test retries.
+
+## Never run
+
+- Live bases on a network file system, or under a `gang up` without root.
+- The restore of AMX registers; a job script of more than 128 slots; the fix for a needless restart of 256 ranks during their first cut.
+- In CI: LAMMPS, `-large-ranks`, ecFlow, TELEMAC, and job scripts of a user other than root.
+
+The fault checker counts failed operations without judging them, exempts a checkpoint request across a restart, and accepts a restart up to 5 s after a fault. Its disk limit is a constant for 12 ranks.
 
 ## Limits, not bugs
 
-Removing these would be a new feature: encrypted backups and a job with user ID 0 (K42), isolation between hosts (K44), and quotas for priorities (K47).
+Removing these would be a new feature: unencrypted backups, what a job with user ID 0 can read, no isolation between hosts, no quotas for priorities, no connections into a job, and no `scontrol requeue`.
