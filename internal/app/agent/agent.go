@@ -32,6 +32,7 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
+	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
@@ -55,18 +56,19 @@ type agent struct {
 	// failureTimeout follows the leader's directives.
 	failureTimeout liveness.Timeout
 
-	zones        *zone.Zones
-	store        *store.Store
-	pacer        *pacing.Pacer
-	worker       *worker.Host
-	batch        *batch.Runner
-	coordinators *coordinators
-	events       *eventPublisher
-	retention    *retentionQueue
-	witness      *witness.Host
-	health       healthMonitor
-	stop         stopState
-	reportReady  func()
+	zones            *zone.Zones
+	store            *store.Store
+	pacer            *pacing.Pacer
+	worker           *worker.Host
+	batch            *batch.Runner
+	coordinators     *coordinators
+	events           *eventPublisher
+	retention        *retentionQueue
+	diskReserveBytes uint64
+	witness          *witness.Host
+	health           healthMonitor
+	stop             stopState
+	reportReady      func()
 	// lastReport is kept for the metrics. leaderContactTime is that of the last directive, or nil.
 	lastReport        atomic.Pointer[gangpb.HostReport]
 	leaderContactTime atomic.Pointer[time.Time]
@@ -202,6 +204,7 @@ func (a *agent) openBatchRunner() error {
 	})
 	a.onClose(a.batch.Close)
 	records := openRecordCopies(a.config.DataDirectory, a.config.Credentials.GetAuthorityFingerprint(), a.control, a.config.Logger)
+	a.diskReserveBytes = diskspace.GetReserve(a.config.DataDirectory)
 	a.retention = newRetentionQueue(a.store, a.batch, records, a.config.Logger)
 	return nil
 }

@@ -126,7 +126,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, records *record
 			report.Progress[id] = &gangpb.JobProgress{IsEnding: true}
 		}
 		report.Load.StoreUsedBytes, report.Load.StoreFreeBytes = inventory.usedBytes, inventory.freeBytes
-		report.Load.IsDiskFull = inventory.freeBytes < minFreeDiskBytes
+		report.Load.IsDiskFull, report.Load.IsDiskLow = inventory.freeBytes < minFreeDiskBytes, inventory.freeBytes < a.diskReserveBytes
 		if isFirst {
 			report.Description, description.StoreId = description, inventory.storeID
 			report.DiskRevisions = a.witness.GetRevisions()

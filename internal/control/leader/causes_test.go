@@ -45,6 +45,20 @@ func TestHostWithFullDiskGetsNoRanksOrCopies(t *testing.T) {
 	}
 }
 
+func TestHostWithLowDiskGetsRanksOnlyIfOthersHaveNoRoom(t *testing.T) {
+	for _, lowHost := range []string{"host-1", "host-2", "host-3"} {
+		h := newHarness(t, 4)
+		h.agents[lowHost].load = &gangpb.HostLoad{IsDiskLow: true}
+		h.advance(time.Second)
+		for index := range 4 {
+			job := h.run(newSpec(2))
+			if isOnLowHost := job.FindRankHost(0) == lowHost || job.FindRankHost(1) == lowHost; isOnLowHost != (index == 3) {
+				t.Errorf("job %d has the ranks %v, expected only the last job on %s", index, job.GetRanks(), lowHost)
+			}
+		}
+	}
+}
+
 func TestJobWaitsForAFullDiskInsteadOfRestartingOnIt(t *testing.T) {
 	h := newHarness(t, 2)
 	job := h.run(newSpec(4))

@@ -193,6 +193,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			IsThrottled:       h.load.GetCommodityShare() > 0 && h.load.GetCommodityShare() < 1,
 			BatchJobCount:     h.batchJobCount,
 			ReplicaCount:      h.replicaCount,
+			IsDiskLow:         h.load.GetIsDiskLow(),
 			StoreFreeBytes:    h.load.GetStoreFreeBytes(),
 		})
 	}

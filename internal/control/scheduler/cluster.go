@@ -88,6 +88,8 @@ type Host struct {
 	ReplicaCount int
 	// StoreFreeBytes is 0 when unknown.
 	StoreFreeBytes uint64
+	// IsDiskLow hosts get ranks only if those do not fit on others.
+	IsDiskLow bool
 }
 
 // CountFreeSlots returns how many more ranks with this demand fit on the host.

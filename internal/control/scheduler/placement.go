@@ -59,6 +59,20 @@ func (c *class) countUsableSlots() int {
 	return max(c.freeSlots-c.spareSlots, 0)
 }
 
+// omitLowDisks removes the candidates with IsDiskLow, if request fits on the others.
+func (c *class) omitLowDisks(request Request) {
+	isLow := func(host candidate) bool { return host.IsDiskLow }
+	freeSlots := c.freeSlots
+	for _, host := range c.candidates {
+		if isLow(host) {
+			freeSlots -= host.freeSlots
+		}
+	}
+	if freeSlots >= request.RankCount {
+		c.candidates, c.freeSlots = slices.DeleteFunc(c.candidates, isLow), freeSlots
+	}
+}
+
 // omitSpareHosts returns the candidates without the empty hosts that are spare, as far as request fits on the
 // others. Free slots on used hosts may be too small for the recovery of another job.
 func (c *class) omitSpareHosts(request Request) []candidate {
@@ -91,6 +105,7 @@ func (c *Cluster) Place(request Request) ([]string, error) {
 	for _, excluded := range listExclusions(request.AvoidHosts) {
 		best = c.selectClass(request, excluded)
 		if best.countUsableSlots() >= request.RankCount {
+			best.omitLowDisks(request)
 			return assignRanks(request, best.omitSpareHosts(request)), nil
 		}
 	}

@@ -29,6 +29,7 @@ func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
 		return cmp.Or(
+			CompareTrueFirst(!a.IsDiskLow, !b.IsDiskLow),
 			compareNoise(a, b),
 			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
 			CompareTrueFirst(!a.hasBusyNeighbor(), !b.hasBusyNeighbor()),

@@ -97,9 +97,14 @@ func CheckInput(directory string, byteCount uint64) error {
 // GetHeadroom returns the space that the store leaves on the disk of directory, or 0 if that is unknown. A save that finds
 // no space is only repeated, whereas a job restarts if its files or its log find none.
 func GetHeadroom(directory string) uint64 {
+	return min(GetReserve(directory)/allowanceDivisor, maxHeadroomBytes)
+}
+
+// GetReserve returns the space that writers beyond their allowance leave on the disk of directory, or 0 if that is unknown.
+func GetReserve(directory string) uint64 {
 	var status unix.Statfs_t
 	if unix.Statfs(directory, &status) != nil {
 		return 0
 	}
-	return min(computeReserve(status.Blocks*uint64(status.Bsize))/allowanceDivisor, maxHeadroomBytes)
+	return computeReserve(status.Blocks * uint64(status.Bsize))
 }
