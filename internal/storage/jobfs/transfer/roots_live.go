@@ -20,7 +20,15 @@ import (
 const maxSearchedEntryCount = 50_000
 
 // selectLiveRoot returns the root with a live base that can stand for root. That of a file is its directory, so that either side can replace it.
+// An output-only directory has none, because the job must see it empty.
 func (f *rootFinder) selectLiveRoot(root Root) (Root, bool) {
+	if slices.Contains(f.outputPaths, root.Path) {
+		return root, false
+	}
+	return f.selectSharedRoot(root)
+}
+
+func (f *rootFinder) selectSharedRoot(root Root) (Root, bool) {
 	directory := root.GetDirectory()
 	if f.isShared == nil || isSystemPath(directory) || pathname.CheckMountable(directory) != nil || len(listPathsWithin(f.privateDirectories, directory)) > 0 {
 		return root, false
@@ -36,7 +44,7 @@ func (f *rootFinder) addImplicitRoots(sharedPaths []string, isInputLive bool) {
 		directories = append(directories, home)
 	}
 	for _, directory := range directories {
-		if root, isLive := f.selectLiveRoot(Root{Path: directory}); isLive && (!pathname.IsWithin(directory, f.input.root) || directory == f.input.root && isInputLive) {
+		if root, isLive := f.selectSharedRoot(Root{Path: directory}); isLive && (!pathname.IsWithin(directory, f.input.root) || directory == f.input.root && isInputLive) {
 			if f.implicitPaths = append(f.implicitPaths, directory); !f.isCovered(directory) {
 				f.addLiveRoot(root)
 			}
