@@ -74,3 +74,26 @@ A third pass (model-labelled) read be4c3559, and ran the strict version of one s
 
 The version of `directory/replaced-linked-file-is-inconsistent` before 5bc8f14 failed in 2 of 20 runs, four at once, so it cannot be an expected failure. **Its bug is open and has no test.**
 Both times the job restarted and succeeded, but its log said that it had read the host's version or got an error. The probable cause, not confirmed, is that the log keeps a line of the discarded incarnation.
+
+A fourth pass (model-labelled) read the changes from 5568a24 to 0f9ad27.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `nodes.sh`, `testcluster`, `test/fault`, two tests of the leader's resignation | Turn the eviction wait off | As strict: the limits and the restart at the failure timeout are the old ones. **That is no longer the default setting.** On real processes, only the nine kinds of `TestOutages` meet a wait |
+| The simulation's schedules | Even seeds use the default wait | **The workload changed**: half of the seeds no longer restart at the failure timeout. The checks and the liveness limit are the same |
+| The fault harness between faults | Ended every quarantine | **Looser**: a host that never returned went unnoticed. Repaired: it ends only one for flapping, whose 5 minutes exceed the harness's timeout. The release of that kind is not tested on real processes |
+| The fault "partition from the managers"; the coordinator's `liveness` and `ending` | A suspicion or a pause instead of a restart | As strict for the new design. `TestOutages` forbids the restart, and the simulation requires one after the wait |
+| The fault observer | Skips a process that it first sees after its VM's init has exited | Slightly looser: such a VM takes no slot in the capacity check. The false report behind the change was not reproduced |
+| The wait for a round's last jobs | Grows with the shape | As strict: still 180 s for the existing shapes |
+| The clean-up of `nodes.sh` | SIGINT instead of SIGTERM | As strict: SIGINT is the former immediate stop. `stop_node` still sends SIGTERM |
+| `clients/killed-rank-loses-home-files`, `leads/canceled-suspension-loses-home` | `GANG_UPLOAD_ROOTS=1` | **Looser**: the default, a shared `$HOME`, had no such test. Repaired: both run both ways |
+| `clients/existing-home-file-is-read-only`, `programs/home-changes-survive-move`, `directory/mounted-link-is-read-only` | The same | As strict for uploaded roots. `programs/live-home-changes-survive-move` covers the first two by default. **The third has no counterpart for a live base** |
+| `directory/replaced-linked-file-is-inconsistent` | 100 replacements again, after an append, with no restart | Stricter. The previous version is `directory/replaced-uploaded-file-restarts-job` |
+| `leads/polling-background-writer-is-killed`, `TestBackgroundVerdicts` | 75 sleeps instead of 150; a failure no longer passes | Stricter on the result. 75 s exceed the bug's 60 s, and only the unit test checks the 10 minutes |
+| `leads/batch-rename-gets-eintr`, `leads/sigchld-handler-interrupts-dlopen` | 5,000 one-shot timers instead of a periodic one | The same assertion with fewer signals. **Lost**: a second signal within one call. Their author saw them fail on b55ae3e; this pass did not repeat that |
+| `operator/restore-loses-uncopied-command` | After an error, the job must be canceled | Stricter. The fix makes the command fail, so the script ends before its restore |
+| `operator/undone-restore-wins-later-restore` | Kills the manager before it stops a host | The same assertion. **Lost**: an original disk that lists one host as up, with which the manager now waits for that host |
+| `TestLostMountIsReported` | A loss needs another directory at the path | As strict for the new design. Two reproducers require that the job survives a rename or removal alone |
+| `TestBrokenBuildsAreCaught`, "restart after a short pause" | Groups the pattern's alternatives; the defect also skips the pause | Stricter; as strict |
+| `directory/rename-between-roots`, `usage.txtar`, `TestSecondMPIProgramWorksOrNamesSteps`, the fixtures of the leader, manager and signals | Follow new names, fields and roots | As strict |
+| `leads/cwd-renamed-into-other-root`, `leads/mremap-fails-after-checkpoint`, `leads/nonblocking-pipe-reader-gets-no-data`, `TestHomeDirectoryIsWritableAndSaved`, `TestRandomLinkScriptsMatchAPlainDirectory`, the VM's round trips | More cases or modes | Stricter |
