@@ -51,3 +51,11 @@ An earlier series of 40 boots "failed" 38 times, because the firmware's escape c
 | Downloads | The guests' kernels, MPICH 5, Open MPI 5 and their compilers and transports are pinned. Debian's other packages are not, because its mirrors drop old versions |
 | Kernel features | `scripts/probe-machine` prints them first, and fails if a required one is missing |
 | The reproducers' verdicts | Exit code 2, a timeout and an unexpected pass all fail. An open bug must fail with its own message |
+
+## Three failures in one run on a busy machine
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestOptionsAndAddressesSurvive`, in about one run of seven | The test's guest is a Go program. A new import made it collect garbage while it starts, on new threads. For their arenas glibc briefly opens a file, and it closed the socket that a restore had just put under that number. A bisection pointed at a commit that only added a file, and the runtime's poller was a wrong guess | `MALLOC_ARENA_MAX=1` in the guest |
+| `TestOutputEqualsUndisturbedRun/sockets.c`, once | By reading: a child that was forked during a restore kept a pipe's temporary writer open, so a waiting reader later got `POLLHUP` | The restore holds `ForkLock` |
+| `TestHostFailureRestartsOnlyItsJobs`, once | By reading: such a child kept the socket that had probed a free port | No probe |

@@ -37,7 +37,7 @@ type scriptedAgent struct {
 
 func (c *testCluster) startAgent(name, storeID string) *scriptedAgent {
 	credentials := pkitest.IssueCredentials(c.t, c.authority, pki.RoleAgent, name)
-	mux, err := transport.Listen(allocateAddress(c.t), credentials)
+	mux, err := transport.Listen(allocateAddress(), credentials)
 	check(c.t, err)
 	conn, err := transport.DialLeader(c.addresses, credentials)
 	check(c.t, err)

@@ -50,14 +50,14 @@ func startCluster(t testing.TB, managerCount int) *testCluster {
 	for index := range managerCount {
 		name := fmt.Sprintf("manager-%d", index)
 		if managerCount > 1 {
-			peers[name] = allocateAddress(t)
+			peers[name] = allocateAddress()
 		}
 		process := &managerProcess{t: t, config: processConfig{
 			Name:                 name,
 			DataDirectory:        filepath.Join(directory, name),
 			CredentialsDirectory: filepath.Join(directory, name+"-credentials"),
 			AuthorityDirectory:   filepath.Join(directory, "authority"),
-			Address:              allocateAddress(t),
+			Address:              allocateAddress(),
 			Peers:                peers,
 		}}
 		check(t, pkitest.IssueCredentials(t, authority, pki.RoleManager, name).Save(process.config.CredentialsDirectory))

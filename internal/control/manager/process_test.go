@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -127,13 +126,10 @@ func (p *managerProcess) wait() error {
 	return p.command.Wait()
 }
 
-// allocateAddress returns a free port on a random loopback address, on which no other process is
-// likely to take it.
-func allocateAddress(t testing.TB) string {
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250)))
-	check(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+// allocateAddress returns a random loopback address, with a port below those that the kernel assigns. It does
+// not probe the port, because a child that another test forks meanwhile would keep the probe's socket open.
+func allocateAddress() string {
+	return fmt.Sprintf("127.%d.%d.%d:%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250), 13000+rand.IntN(7000))
 }
 
 func check(t testing.TB, err error) {

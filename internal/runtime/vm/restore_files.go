@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -235,6 +236,9 @@ func (r *fileRestore) openInode(index uint32, flags int) (handle, error) {
 func (r *fileRestore) fillInode(ctx context.Context, image sparse.Reader, index uint32, inode *vmpb.Inode) error {
 	if inode.PipeCapacity != 0 {
 		file := &vmpb.File{Kind: vmpb.File_KIND_SAVED, Inode: uint64(index)}
+		// A child that the agent forks meanwhile would keep the writer open until its execve, and then hang up the readers.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
 		return r.loadPipe(file, inode, func(flags int) (handle, error) { return r.openInode(index, flags) })
 	}
 	if inode.Mode&unix.S_IFMT != unix.S_IFREG {

@@ -148,7 +148,8 @@ func startGuest(t testing.TB, rank int, endpoint *Endpoint) *guest {
 	defer guestTransfer.Close()
 	files := []*os.File{os.Stderr, os.Stderr, os.Stderr, guestControl, guestTransfer}
 	// The runtime's preemption signals would interrupt calls that have a timeout.
-	environment := []string{guestVariable + "=1", "GODEBUG=asyncpreemptoff=1"}
+	// Without an arena limit, a new thread makes glibc open a file briefly, under a number that replaceSockets may take.
+	environment := []string{guestVariable + "=1", "GODEBUG=asyncpreemptoff=1", "MALLOC_ARENA_MAX=1"}
 	pid, err := box.Run(t.Context(), sandbox.Command{Path: executable, Environment: environment, Files: files})
 	checkNoError(t, err)
 	endpoint.SetGuestPID(pid)
