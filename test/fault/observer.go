@@ -82,13 +82,7 @@ func (o *Observer) Run(ctx context.Context) {
 			o.updateProcesses(o.ListProcesses())
 			o.scanTime = scanTime
 		}
-		usage := Usage{Host: o.Host, SlotCount: o.SlotCount, StoreBytes: o.usage.StoreBytes}
-		// Every counted VM was listed before this loop and is alive in it, so all were alive at once.
-		for pid, vm := range o.processes {
-			if vm != nil && o.sampleVM(pid, vm) && vm.takesSlot {
-				usage.VMCount++
-			}
-		}
+		usage := Usage{Host: o.Host, SlotCount: o.SlotCount, VMCount: o.sampleVMs(), StoreBytes: o.usage.StoreBytes}
 		if sampleCount%storeStride == 0 {
 			usage.StoreBytes = MeasureAllocatedBytes(o.StoreDirectory)
 		}
@@ -98,6 +92,17 @@ func (o *Observer) Run(ctx context.Context) {
 		}
 		<-ticker.C
 	}
+}
+
+// sampleVMs returns the number of slots in use. Every counted VM was listed before the call and is alive
+// in it, so all were alive at once.
+func (o *Observer) sampleVMs() (slotCount int) {
+	for pid, vm := range o.processes {
+		if vm != nil && o.sampleVM(pid, vm) && vm.takesSlot {
+			slotCount++
+		}
+	}
+	return slotCount
 }
 
 func (o *Observer) updateProcesses(pids []int) {
