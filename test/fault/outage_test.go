@@ -114,6 +114,11 @@ func (c *cluster) runOutageRound(kinds []outageKind, operations []string) {
 // injectOutage returns once the cluster has recovered.
 func (c *cluster) injectOutage(kind outageKind) *Fault {
 	number, job := c.waitForWorkAtRisk()
+	// The job's successor would have no work at risk, and so no reason to wait.
+	defer c.workload.PauseSubmissions()()
+	if c.hasJobEnded(number) {
+		return &Fault{Kind: kind.name, IsMissed: true}
+	}
 	o := &outage{number: number, coordinator: c.getNode(job.Coordinator)}
 	for _, name := range ListJobHosts(job) {
 		if name != job.Coordinator {
@@ -124,8 +129,25 @@ func (c *cluster) injectOutage(kind outageKind) *Fault {
 	return c.injectFault(kind.name, func(i *injection) {
 		o.injection, i.record.Fault.MinWait = i, min(minWorkAtRisk, c.evictionTimeout)
 		kind.inject(o)
-		i.record.Fault.IsMissed = c.workload.ListJobs()[number] == nil
+		if len(i.record.Fault.StalledJobs) > 0 && o.hasNoStepLeft() {
+			i.record.Fault.StalledJobs = nil
+		}
+		i.record.Fault.IsMissed = c.hasJobEnded(number)
 	})
+}
+
+func (c *cluster) hasJobEnded(number int) bool {
+	return c.workload.ListJobs()[number] == nil
+}
+
+// hasNoStepLeft waits for the job's next step or its end. Without managers, a job that has completed appears to be running.
+func (o *outage) hasNoStepLeft() bool {
+	_, lastStepTime := o.getLastStep(o.number)
+	hasStepped := func() bool {
+		_, stepTime := o.getLastStep(o.number)
+		return stepTime > lastStepTime
+	}
+	return pollUntil(waitTimeout, func() bool { return hasStepped() || o.hasJobEnded(o.number) }) && !hasStepped()
 }
 
 // fetchJob returns nil if the job is unknown or no leader answers. Unlike a followed job, the result has current progress.
@@ -153,7 +175,7 @@ func (c *cluster) waitForWorkAtRisk() (number int, job *gangpb.Job) {
 func (o *outage) waitForPause(victims ...*node) {
 	o.allowRestartsOn(victims...)
 	requireSuccess(o.t, waitUntil("the job's pause", func() bool {
-		return o.fetchJob(o.number).GetProgress().GetOutage() != nil || o.workload.ListJobs()[o.number] == nil
+		return o.fetchJob(o.number).GetProgress().GetOutage() != nil || o.hasJobEnded(o.number)
 	}))
 }
 

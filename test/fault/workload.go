@@ -33,7 +33,9 @@ type Workload struct {
 	GangPath, StepperPath, Directory string
 
 	lastJobNumber atomic.Int64
-	mu            sync.Mutex
+	// submissionMu is held while submissions are paused.
+	submissionMu sync.Mutex
+	mu           sync.Mutex
 	// jobs holds the newest status of each job whose `gang run` has not exited.
 	jobs map[int]*gangpb.Job
 }
@@ -45,9 +47,17 @@ func (w *Workload) ListJobs() map[int]*gangpb.Job {
 	return maps.Clone(w.jobs)
 }
 
+// PauseSubmissions blocks later calls of RunJob until resume is called.
+func (w *Workload) PauseSubmissions() (resume func()) {
+	w.submissionMu.Lock()
+	return w.submissionMu.Unlock
+}
+
 // RunJob runs one job through an attached `gang run`, and removes it afterward.
 func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
+	w.submissionMu.Lock()
 	number := int(w.lastJobNumber.Add(1))
+	w.submissionMu.Unlock()
 	name := fmt.Sprintf("job-%d", number)
 	directory := filepath.Join(w.Directory, name)
 	if err := os.MkdirAll(directory, 0o755); err != nil {
