@@ -276,3 +276,29 @@ Every hunk that removes a line from an existing test or from the checker was rea
 | `fault`: `TestCheck` | "missed first step" must fail; "older paused process" has a longer fault | Stricter: its former history is now a case that must fail |
 | `fault`, `simulation`: broken builds | New substitutions | As strict. "Commit with one replica" must now break P1 itself |
 | `simulation`: `checkResult` | Accepts a time limit | As strict: only for a job that was given one, which must keep its cut. It is then resumed to the right result |
+
+## Three VMs on two slots
+
+One round reported this while a shared VM's restore failed on a full disk. The observer reads a VM's main PID through the root of its init, which an exiting
+init has dropped. It then assumed the default PID, and counted the main process and both ranks. `TestObserverCountsSlots` holds a real sandbox in that state:
+the observer before 7d5bc49 counts 3. The round's history is gone, so this shows that the observer could produce the report, not that it did.
+`Rank.Close` frees the slots only after the VM is reaped, also after a failed restore.
+
+The observer still counts a killed VM until it is reaped, if it saw the VM before its init exited. It lists the processes every 60 ms.
+
+## Repeating `TestOutages`
+
+All runs used c643228, up to 14 tests at once on 8 shared CPUs. Of 18 runs, 17 passed: 7 of 7 at a load average of about 150, and 10 of 11, with the two changes
+below, while it rose to 570. In the first seven, the next step came at most 1.1 s after an outage (limit: 30 s), and a wait of 20 s ended after 20.0 to 20.8 s (limit: 15 s).
+
+The failure followed the eight outages. A migration's source was silent for over 12 s in the step Place, apparently in a write to its log, which the starved test
+serves. The job restarted from its first checkpoint, and its output was right. That is the documented limit between a migration's commit and the placement. The test is unchanged there.
+
+The job has about 35 s of steps left after the last outage, which slow injections can use up. A variant of the test injected each fault just before the job's last step.
+
+| Finding | Change |
+|---|---|
+| A job that completed while its coordinator had no managers was reported as stalled | A stall counts unless the job then ends without another step. The fault is repeated on the next job |
+| From reading: the job's successor has no work at risk, but the checker requires the same wait of it | No job is submitted during an outage |
+
+The variant with the short outages timed out after two of its five faults, when a submission took 47 s at the highest load. It was not repeated.
