@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -57,7 +58,7 @@ func TestObserverCountsSlots(t *testing.T) {
 		requireSuccess(t, unix.PtraceSeize(pid))
 		defer func() {
 			sharedVM.BeginKill()
-			for err := error(nil); err == nil || err == unix.EINTR; {
+			for err := error(nil); err == nil || errors.Is(err, unix.EINTR); {
 				_, err = unix.Wait4(pid, nil, unix.WALL, nil)
 			}
 		}()
