@@ -6,8 +6,8 @@ A replayed line that differed only in its numbers stayed in its old version, unl
 [tried before](client-write-back-and-streams.md#replays), and repeats the rows of every table with timings.
 
 No rule is exact for a pipe that gets lines at once: what was read cannot be taken back, and the replay is not known yet. So there are two exact cases.
-A regular file is rewritten from the saved log when the job ends, if anything differed and its size shows that nobody else has written to it. `--saved-output` delays
-lines until their commit. It is not the default for pipes, because `| tee` would then show nothing for 10 minutes. It reads the whole saved log after each commit.
+A regular file is rewritten from the saved log when the job ends, if anything differed and its size shows that nobody else has written to it. A pipe gets
+lines [after their commit](#the-default-for-a-pipe).
 
 ## Long lines
 
@@ -33,11 +33,19 @@ To a file outside the input it took 4.1, 4.4 and 3.1 s, against 3.7, 4.6 and 3.2
 
 ## The default for a pipe
 
-A pipe still keeps a rolled-back number by default, with a message on standard error. None of these was built.
+A pipe kept a rolled-back number by default, with a message on standard error. The exact mode was an option, because `| tee` would have shown nothing for 10 minutes, and it reread the whole saved log after each commit.
 
 | Option | Verdict |
 |---|---|
 | Print the replay again | The last value is right, but rows with timings are repeated, and a sum over the lines is wrong |
 | Print a revised line again if it is the last of its form | Passes the reproducer, and leaves a series of numbers wrong |
 | Exit with an error if a pipe has got an outdated line | Names the problem. But most models print timings, so with `pipefail` every recovered run would fail |
-| Give a pipe only saved lines, and let pending lines request an early cut within 1% of the running time | Exact, and the planned fix. It needs a budget for requested cuts, and a reading of the saved log that starts at an offset |
+| Give a pipe only saved lines, and let pending lines request an early cut within 1% of the running time | Exact; chosen |
+
+The client follows the live log as before, keeps the lines of a pipe in a temporary file, and prints them when the host announces the committed size of the log. Reading only saved logs would
+have lost the last lines of a job that fails and keeps an older checkpoint, which are its error messages. The wait shares the budget of publication's early cuts.
+
+A wrong guess: the log's accepted snapshot looked like the commit. It only says that an image was written, and the cut can still be aborted.
+
+The price is latency. A small job's line waits for 1 to 3 s. For a job whose save takes a minute, the budget allows no early cut at all, and `| tee` shows its lines once an interval.
+A terminal and `gang logs --follow` stay live: a person reads them, together with the message about a correction.

@@ -40,11 +40,15 @@ func (c *Client) ReadLogs(ctx context.Context, idOrName string, options LogOptio
 // FollowLogs prints the job's output from its beginning, each line once, through migrations and
 // restarts, and returns the job once it has ended and all output is printed.
 func (c *Client) FollowLogs(ctx context.Context, idOrName string, options LogOptions) (*gangpb.Job, error) {
-	printer := joblog.NewPrinter(joblog.PrinterConfig(options))
-	followLiveLog := func(ctx context.Context, job *gangpb.Job) error {
-		return c.followLiveLog(ctx, job, printer)
-	}
-	job, err := c.followIncarnations(ctx, idOrName, followLiveLog, func(job *gangpb.Job, done <-chan struct{}) {
+	return c.FollowSavedLogs(ctx, idOrName, options, nil)
+}
+
+// FollowSavedLogs is FollowLogs, but prints a line of heldStreams only once no restart can change it: when a checkpoint
+// includes it, or the job has ended. Such lines bring checkpoints forward, for at most 1% of the job's time.
+func (c *Client) FollowSavedLogs(ctx context.Context, idOrName string, options LogOptions, heldStreams []gangpb.LogStream) (*gangpb.Job, error) {
+	follower := &logFollower{client: c, printer: joblog.NewPrinter(joblog.PrinterConfig(options)), heldStreams: heldStreams}
+	defer follower.discardBuffer()
+	job, err := c.followIncarnations(ctx, idOrName, follower.followIncarnation, func(job *gangpb.Job, done <-chan struct{}) {
 		if job.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_MPI && !hasFinalState(job) {
 			select {
 			case <-done:
@@ -55,33 +59,16 @@ func (c *Client) FollowLogs(ctx context.Context, idOrName string, options LogOpt
 	if err != nil {
 		return nil, err
 	}
+	if follower.buffer != nil && follower.incarnation == job.GetIncarnation() && !hasFinalState(job) {
+		if err := follower.buffer.ReleaseAll(); err != nil {
+			return job, err
+		}
+	}
 	// The saved log of a job without a final state lacks the last lines, which is no divergence.
-	if err := c.readLogs(ctx, job.GetId(), printer); err != nil || !hasFinalState(job) {
+	if err := c.readLogs(ctx, job.GetId(), follower.printer); err != nil || !hasFinalState(job) {
 		return job, err
 	}
-	return job, printer.Finish()
-}
-
-// FollowSavedLogs is FollowLogs, but prints a line only once a checkpoint includes it, so that no restart changes it.
-func (c *Client) FollowSavedLogs(ctx context.Context, idOrName string, options LogOptions) (*gangpb.Job, error) {
-	printer := joblog.NewPrinter(joblog.PrinterConfig(options))
-	for printedID := uint64(0); ; {
-		job, err := c.followJobUntil(ctx, idOrName, nil, func(job *gangpb.Job) bool { return job.GetState().IsFinal() || job.GetCheckpoint().GetId() > printedID })
-		if err != nil {
-			return nil, err
-		}
-		if job.GetState().IsFinal() {
-			return job, c.readLogs(ctx, job.GetId(), printer)
-		}
-		idOrName, printedID = job.GetId(), job.GetCheckpoint().GetId()
-		err = c.readFromAnyHolder(job, job.GetCheckpoint().GetLogs(), func(address *gangpb.HostAddress) error {
-			return c.printLog(ctx, address, &gangpb.ReadLogsRequest{JobId: job.GetId(), IsSavedOnly: true}, printer)
-		})
-		// The next reading includes the lines that a host could not send.
-		if err != nil && !isHostError(err) {
-			return nil, err
-		}
-	}
+	return job, follower.printer.Finish()
 }
 
 // hasFinalState reports whether the job's checkpoint was taken after its ranks ended.
@@ -89,15 +76,43 @@ func hasFinalState(job *gangpb.Job) bool {
 	return job.GetCheckpoint().GetLogs() != nil && len(job.GetCheckpoint().GetRanks()) == 0
 }
 
-// followLiveLog reads until the job ends. A stream that ends earlier is reopened, because the
+// logFollower prints the live logs of a job's incarnations, one after the other.
+type logFollower struct {
+	client      *Client
+	printer     *joblog.Printer
+	heldStreams []gangpb.LogStream
+	// buffer belongs to the newest reading that has received anything, which was of incarnation.
+	buffer      *joblog.CommitBuffer
+	incarnation uint64
+}
+
+func (f *logFollower) discardBuffer() {
+	if f.buffer != nil {
+		f.buffer.Close()
+	}
+}
+
+// followIncarnation reads until the job ends. A stream that ends earlier is reopened, because the
 // host may not have started the incarnation yet.
-func (c *Client) followLiveLog(ctx context.Context, job *gangpb.Job, printer *joblog.Printer) error {
+func (f *logFollower) followIncarnation(ctx context.Context, job *gangpb.Job) error {
+	request := &gangpb.ReadLogsRequest{JobId: job.GetId(), Follow: true}
+	if job.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_MPI {
+		request.HeldStreams = f.heldStreams
+	}
 	for retry := (backoff{}); ; {
-		err := c.printLog(ctx, getLiveAddress(job), &gangpb.ReadLogsRequest{JobId: job.GetId(), Follow: true}, printer)
+		buffer := joblog.NewCommitBuffer(request.HeldStreams, f.printer.Print)
+		err := f.client.receiveLog(ctx, getLiveAddress(job), request, func(batch *gangpb.LogBatch) error {
+			if f.buffer != buffer {
+				f.discardBuffer()
+				f.printer.Rewind()
+				f.buffer, f.incarnation = buffer, job.GetIncarnation()
+			}
+			return buffer.Add(batch)
+		})
 		if _, isRemote := status.FromError(err); !isRemote || status.Code(err) == codes.PermissionDenied {
 			return err
 		}
-		if current, err := c.GetJob(ctx, &gangpb.JobRequest{Job: job.GetId()}); err == nil && current.GetState().IsFinal() {
+		if current, err := f.client.GetJob(ctx, &gangpb.JobRequest{Job: job.GetId()}); err == nil && current.GetState().IsFinal() {
 			return nil
 		}
 		if err := retry.wait(ctx); err != nil {
@@ -115,7 +130,8 @@ func (c *Client) readLogs(ctx context.Context, idOrName string, printer *joblog.
 		}
 		idOrName = job.GetId()
 		read := func(address *gangpb.HostAddress) error {
-			return c.printLog(ctx, address, &gangpb.ReadLogsRequest{JobId: job.GetId()}, printer)
+			printer.Rewind()
+			return c.receiveLog(ctx, address, &gangpb.ReadLogsRequest{JobId: job.GetId()}, joblog.NewCommitBuffer(nil, printer.Print).Add)
 		}
 		if address := getLiveAddress(job); address != nil && !hasFinalState(job) {
 			if err = read(address); !isHostError(err) {
@@ -142,7 +158,7 @@ func (c *Client) readLogs(ctx context.Context, idOrName string, printer *joblog.
 	return cmp.Or(err, printer.Flush())
 }
 
-func (c *Client) printLog(ctx context.Context, address *gangpb.HostAddress, request *gangpb.ReadLogsRequest, printer *joblog.Printer) error {
+func (c *Client) receiveLog(ctx context.Context, address *gangpb.HostAddress, request *gangpb.ReadLogsRequest, handle joblog.SendFunc) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	agent, err := c.connectToAgent(address)
@@ -153,13 +169,5 @@ func (c *Client) printLog(ctx context.Context, address *gangpb.HostAddress, requ
 	if err != nil {
 		return err
 	}
-	printer.Rewind()
-	return receiveAll(stream, func(batch *gangpb.LogBatch) error {
-		for _, record := range batch.GetRecords() {
-			if err := printer.Print(record); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return receiveAll(stream, handle)
 }

@@ -452,8 +452,8 @@ type ReadLogsRequest struct {
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	// Keep sending until the incarnation ends.
 	Follow bool `protobuf:"varint,2,opt,name=follow" json:"follow,omitempty"`
-	// Send the log of the job's checkpoint, also if this host has a live one.
-	IsSavedOnly   bool `protobuf:"varint,3,opt,name=is_saved_only,json=isSavedOnly" json:"is_saved_only,omitempty"`
+	// With follow, the streams whose records the client prints only once they are committed. They bring cuts forward.
+	HeldStreams   []LogStream `protobuf:"varint,4,rep,packed,name=held_streams,json=heldStreams,enum=gang.v1.LogStream" json:"held_streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,11 +502,11 @@ func (x *ReadLogsRequest) GetFollow() bool {
 	return false
 }
 
-func (x *ReadLogsRequest) GetIsSavedOnly() bool {
+func (x *ReadLogsRequest) GetHeldStreams() []LogStream {
 	if x != nil {
-		return x.IsSavedOnly
+		return x.HeldStreams
 	}
-	return false
+	return nil
 }
 
 // LogRecord holds whole lines of one rank's stream, except at the stream's end and within a line
@@ -581,8 +581,10 @@ func (x *LogRecord) GetData() []byte {
 }
 
 type LogBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*LogRecord           `protobuf:"bytes,1,rep,name=records" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*LogRecord           `protobuf:"bytes,1,rep,name=records" json:"records,omitempty"`
+	// For a request with held_streams: no restart changes the records below this size, which counts their length-delimited encoding.
+	CommittedSize uint64 `protobuf:"varint,2,opt,name=committed_size,json=committedSize" json:"committed_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *LogBatch) GetRecords() []*LogRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *LogBatch) GetCommittedSize() uint64 {
+	if x != nil {
+		return x.CommittedSize
+	}
+	return 0
 }
 
 type WriteStdinRequest struct {
@@ -1114,18 +1123,19 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	" \x03(\fR\x0erestoredInputs\x12)\n" +
 	"\x10written_versions\x18\v \x03(\x06R\x0fwrittenVersions\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"d\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"w\n" +
 	"\x0fReadLogsRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x16\n" +
-	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\"\n" +
-	"\ris_saved_only\x18\x03 \x01(\bR\visSavedOnly\"w\n" +
+	"\x06follow\x18\x02 \x01(\bR\x06follow\x125\n" +
+	"\fheld_streams\x18\x04 \x03(\x0e2\x12.gang.v1.LogStreamR\vheldStreams\"w\n" +
 	"\tLogRecord\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12*\n" +
 	"\x06stream\x18\x02 \x01(\x0e2\x12.gang.v1.LogStreamR\x06stream\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"8\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"_\n" +
 	"\bLogBatch\x12,\n" +
-	"\arecords\x18\x01 \x03(\v2\x12.gang.v1.LogRecordR\arecords\"v\n" +
+	"\arecords\x18\x01 \x03(\v2\x12.gang.v1.LogRecordR\arecords\x12%\n" +
+	"\x0ecommitted_size\x18\x02 \x01(\x04R\rcommittedSize\"v\n" +
 	"\x11WriteStdinRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
@@ -1209,34 +1219,35 @@ var file_api_gangpb_job_data_proto_goTypes = []any{
 	(*Timeline)(nil),                     // 20: gang.v1.Timeline
 }
 var file_api_gangpb_job_data_proto_depIdxs = []int32{
-	0,  // 0: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
-	8,  // 1: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
-	15, // 2: gang.v1.Stacks.ranks:type_name -> gang.v1.RankStacks
-	16, // 3: gang.v1.RankStacks.threads:type_name -> gang.v1.ThreadStack
-	17, // 4: gang.v1.ThreadStack.frames:type_name -> gang.v1.StackFrame
-	3,  // 5: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
-	5,  // 6: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
-	7,  // 7: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
-	10, // 8: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
-	11, // 9: gang.v1.JobData.HoldStdin:input_type -> gang.v1.HoldStdinRequest
-	4,  // 10: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
-	18, // 11: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
-	13, // 12: gang.v1.JobData.GetStacks:input_type -> gang.v1.GetStacksRequest
-	1,  // 13: gang.v1.JobData.CheckSharedDirectory:input_type -> gang.v1.CheckSharedDirectoryRequest
-	19, // 14: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
-	6,  // 15: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
-	9,  // 16: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
-	12, // 17: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
-	19, // 18: gang.v1.JobData.HoldStdin:output_type -> google.protobuf.Empty
-	19, // 19: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
-	20, // 20: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
-	14, // 21: gang.v1.JobData.GetStacks:output_type -> gang.v1.Stacks
-	2,  // 22: gang.v1.JobData.CheckSharedDirectory:output_type -> gang.v1.CheckSharedDirectoryResponse
-	14, // [14:23] is the sub-list for method output_type
-	5,  // [5:14] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	0,  // 0: gang.v1.ReadLogsRequest.held_streams:type_name -> gang.v1.LogStream
+	0,  // 1: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
+	8,  // 2: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
+	15, // 3: gang.v1.Stacks.ranks:type_name -> gang.v1.RankStacks
+	16, // 4: gang.v1.RankStacks.threads:type_name -> gang.v1.ThreadStack
+	17, // 5: gang.v1.ThreadStack.frames:type_name -> gang.v1.StackFrame
+	3,  // 6: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
+	5,  // 7: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
+	7,  // 8: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
+	10, // 9: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
+	11, // 10: gang.v1.JobData.HoldStdin:input_type -> gang.v1.HoldStdinRequest
+	4,  // 11: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
+	18, // 12: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
+	13, // 13: gang.v1.JobData.GetStacks:input_type -> gang.v1.GetStacksRequest
+	1,  // 14: gang.v1.JobData.CheckSharedDirectory:input_type -> gang.v1.CheckSharedDirectoryRequest
+	19, // 15: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
+	6,  // 16: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
+	9,  // 17: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
+	12, // 18: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
+	19, // 19: gang.v1.JobData.HoldStdin:output_type -> google.protobuf.Empty
+	19, // 20: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
+	20, // 21: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
+	14, // 22: gang.v1.JobData.GetStacks:output_type -> gang.v1.Stacks
+	2,  // 23: gang.v1.JobData.CheckSharedDirectory:output_type -> gang.v1.CheckSharedDirectoryResponse
+	15, // [15:24] is the sub-list for method output_type
+	6,  // [6:15] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_data_proto_init() }

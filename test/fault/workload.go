@@ -66,7 +66,8 @@ func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, w.GangPath, append([]string{
 		"run", "--config", w.Client.GetConfigPath(), "--name", name, "-n", strconv.Itoa(shape.RankCount), "--memory-per-rank", "128MiB",
-		"--ranks-per-vm", strconv.Itoa(max(shape.RanksPerVM, 1)), "--checkpoint-interval", shape.Interval.String(), "--mitigation", shape.getMitigation(), "--", w.StepperPath,
+		"--ranks-per-vm", strconv.Itoa(max(shape.RanksPerVM, 1)), "--checkpoint-interval", shape.Interval.String(), "--mitigation", shape.getMitigation(),
+		"--saved-output=false", "--", w.StepperPath,
 	}, shape.formatArguments(number)...)...)
 	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr
 	exit := &Exit{Job: number, Expected: shape.Expected}

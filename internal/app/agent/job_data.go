@@ -119,14 +119,23 @@ func (s *jobDataService) ReadLogs(request *gangpb.ReadLogsRequest, stream grpc.S
 			return status.Error(codes.Unavailable, readErr.Error())
 		}
 	}
-	if log := s.worker.GetLog(getIncarnation(job)); log != nil && len(job.Ranks) > 0 && !job.State.IsFinal() && !request.IsSavedOnly {
-		if err := log.Read(ctx, request.Follow, stream.Send); !errors.Is(err, joblog.ErrClosed) {
+	isHeld := request.Follow && len(request.HeldStreams) > 0
+	if log := s.worker.GetLog(getIncarnation(job)); log != nil && len(job.Ranks) > 0 && !job.State.IsFinal() {
+		if isHeld {
+			err = log.FollowCommits(ctx, request.HeldStreams, stream.Send)
+		} else {
+			err = log.Read(ctx, request.Follow, stream.Send)
+		}
+		if !errors.Is(err, joblog.ErrClosed) {
 			return convertStoreError(err)
 		}
 		if request.Follow {
 			return nil
 		}
 		return status.Errorf(codes.Unavailable, "incarnation %d of job %s has ended", job.Incarnation, job.Id)
+	}
+	if isHeld {
+		return nil // The saved log would replace the client's held lines, which may be the job's last.
 	}
 	return s.readSavedImage(ctx, job, job.Checkpoint.GetLogs(), func(image *store.Image) error {
 		return joblog.ReadImage(ctx, image, stream.Send)

@@ -28,7 +28,7 @@ func (a *application) attachToJob(commandCtx context.Context, cluster *client.Cl
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
-	printer := a.newJobLogPrinter(options.label, options.isSavedOnly)
+	printer := a.newJobLogPrinter(options.label, options.heldStreams)
 
 	signals := make(chan os.Signal, 8)
 	// With a handler for SIGPIPE, a closed standard output is an error, which is explained below.

@@ -23,7 +23,10 @@ func (a *application) newLogsCommand() *cobra.Command {
 			if job, err := cluster.GetJob(ctx, &gangpb.JobRequest{Job: arguments[0]}); err == nil && len(job.GetSpec().GetPublishedLogs()) > 0 {
 				a.printMessage("the output of this job's script is in %s", strings.Join(job.GetSpec().GetPublishedLogs(), " and "))
 			}
-			printer := a.newJobLogPrinter(label, isSavedOnly)
+			printer := a.newJobLogPrinter(label, nil)
+			if isSavedOnly {
+				printer.heldStreams = allStreams
+			}
 			if isJSON {
 				printer.options.OnOutput, printer.stdoutLog, printer.stderrLog = a.printOutputAsJSON, nil, nil
 			}
@@ -37,13 +40,9 @@ func (a *application) newLogsCommand() *cobra.Command {
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "continue until the job ends")
 	command.Flags().BoolVarP(&label, "label", "l", false, "prefix each line with its rank")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each line as a JSON object with its rank and stream")
-	addSavedOutputFlag(command, &isSavedOnly)
+	command.Flags().BoolVar(&isSavedOnly, savedOutputFlag, false, "follow the output, but print a line only once no restart can change it")
 	command.MarkFlagsMutuallyExclusive("label", "json")
 	return command
-}
-
-func addSavedOutputFlag(command *cobra.Command, isSavedOnly *bool) {
-	command.Flags().BoolVar(isSavedOnly, "saved-output", false, "follow the output, but print a line only once no restart can change it")
 }
 
 type logLineView struct {

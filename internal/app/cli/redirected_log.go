@@ -111,13 +111,13 @@ type jobLogPrinter struct {
 	// stdoutLog and stderrLog are nil for other streams, and equal for one file.
 	stdoutLog, stderrLog *redirectedLog
 	hasOutdatedLines     bool
-	// isSavedOnly delays each line until a checkpoint includes it.
-	isSavedOnly bool
+	// heldStreams print a line only once a checkpoint includes it.
+	heldStreams []gangpb.LogStream
 }
 
 // newJobLogPrinter replaces a.stderr, so it precedes the command's goroutines.
-func (a *application) newJobLogPrinter(label, isSavedOnly bool) *jobLogPrinter {
-	p := &jobLogPrinter{options: a.getLogOptions(label), isSavedOnly: isSavedOnly, stdoutLog: openRedirectedLog(a.stdout), stderrLog: openRedirectedLog(a.stderr)}
+func (a *application) newJobLogPrinter(label bool, heldStreams []gangpb.LogStream) *jobLogPrinter {
+	p := &jobLogPrinter{options: a.getLogOptions(label), heldStreams: heldStreams, stdoutLog: openRedirectedLog(a.stdout), stderrLog: openRedirectedLog(a.stderr)}
 	if p.stdoutLog.isSameFile(p.stderrLog) {
 		p.stderrLog = p.stdoutLog
 	}
@@ -133,12 +133,9 @@ func (a *application) newJobLogPrinter(label, isSavedOnly bool) *jobLogPrinter {
 	return p
 }
 
-// followLogs is client.Client.FollowLogs.
+// followLogs is client.Client.FollowSavedLogs.
 func (p *jobLogPrinter) followLogs(ctx context.Context, cluster *client.Client, idOrName string) (*gangpb.Job, error) {
-	if p.isSavedOnly {
-		return cluster.FollowSavedLogs(ctx, idOrName, p.options)
-	}
-	job, err := cluster.FollowLogs(ctx, idOrName, p.options)
+	job, err := cluster.FollowSavedLogs(ctx, idOrName, p.options, p.heldStreams)
 	if err != nil || !p.hasOutdatedLines || !job.GetCheckpoint().IsOutput() || p.stdoutLog == nil && p.stderrLog == nil {
 		return job, err
 	}

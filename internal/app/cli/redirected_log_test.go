@@ -27,7 +27,7 @@ func TestRedirectedLogGivesUpOnlyItsOwnRolledBackLines(t *testing.T) {
 		}
 		fmt.Fprintln(file, "header")
 		a := &application{stdout: file, stderr: file}
-		printer := a.newJobLogPrinter(false, false)
+		printer := a.newJobLogPrinter(false, nil)
 		fmt.Fprintln(printer.options.Stdout, "level 111 of a longer run")
 		a.printMessage("restarted")
 		if test.hasOtherWriter {

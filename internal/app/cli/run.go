@@ -19,7 +19,10 @@ import (
 
 // launchOptions are the settings of `gang run` and `gang batch` that are not part of the job.
 type launchOptions struct {
-	detach, dryRun, label, isSavedOnly bool
+	detach, dryRun, label bool
+	// savedOutput is the flag's value, or empty. heldStreams follows from it.
+	savedOutput string
+	heldStreams []gangpb.LogStream
 	// outputOnly is config.Job.OutputOnly.
 	outputOnly []string
 	// onWarning is client.SubmitOptions.OnWarning.
@@ -82,7 +85,8 @@ func (a *application) newRunCommand() *cobra.Command {
 	}
 	job.AddFlags(command.Flags())
 	command.Flags().BoolVarP(&options.label, "label", "l", false, "prefix each line of output with its rank")
-	addSavedOutputFlag(command, &options.isSavedOnly)
+	command.Flags().StringVar(&options.savedOutput, savedOutputFlag, "", "print a line only once no restart can change it: `true` or false (default: true for a pipe)")
+	command.Flags().Lookup(savedOutputFlag).NoOptDefVal = "true"
 	options.addFlags(command.Flags())
 	return command
 }
@@ -168,6 +172,10 @@ func (a *application) launchJob(ctx context.Context, cluster *client.Client, spe
 	if !options.detach && !options.dryRun {
 		spec.LogFiles = listLogFiles(spec.GetWorkingDirectory(), a.stdout, a.stderr)
 		spec.Roots = append(spec.Roots, listPipelineFiles(spec.GetWorkingDirectory(), a.stdout, a.stderr)...)
+	}
+	var err error
+	if options.heldStreams, err = a.listHeldStreams(options.savedOutput); err != nil {
+		return err
 	}
 	job, err := a.submitJob(ctx, cluster, spec, options)
 	switch {

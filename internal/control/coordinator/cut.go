@@ -252,6 +252,7 @@ func (t *cut) commit(c *Coordinator, saved results) {
 
 func (t *cut) recordCommit(c *Coordinator) {
 	c.job.Checkpoint, c.savedOperation = t.checkpoint, t.number
+	c.effects.OutputCommitted, c.publication.isOutputHeld = true, false
 	maps.Copy(c.job.Addresses, t.plan.Addresses)
 	// Finish also ends the hold on the hosts that ranks have moved to during the save.
 	t.involveHosts(c.listHosts())

@@ -88,6 +88,8 @@ type Effects struct {
 	// OutputConfirmed means that no fault caused the output that was in the job's log when
 	// OutputConfirmed was last set, so that users may see it.
 	OutputConfirmed bool
+	// OutputCommitted means that the newest saved state of the job's log is committed. The driver records that before it sends Requests.
+	OutputCommitted bool
 }
 
 // Request is a *workerpb.Command for Host or, if Host is empty, a gangpb.Control request.

@@ -57,7 +57,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	state.isSuspected, state.unreachableHosts = false, report.UnreachableHosts
 	state.mayOverflowStaging = report.MayOverflowStaging
 	if host == c.job.Coordinator {
-		c.publication.demand = report.PublicationDemand
+		c.publication.demand, c.publication.isOutputHeld = report.PublicationDemand, report.IsOutputHeld
 	}
 	c.heldHosts = slices.DeleteFunc(c.heldHosts, func(other string) bool { return other == host })
 	if report.Held && c.now.Sub(state.releaseTime) > holdReportDelay {

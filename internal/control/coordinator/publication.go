@@ -16,10 +16,11 @@ const (
 	minEarlyCutPeriod = time.Second
 )
 
-// publicationSchedule decides when a cut is taken early, so that files are published.
+// publicationSchedule decides when a cut is taken early, so that files are published or held output is printed.
 type publicationSchedule struct {
-	// demand is that of the newest report of the coordinator's host.
-	demand workerpb.PublicationDemand
+	// demand and isOutputHeld are those of the newest report of the coordinator's host.
+	demand       workerpb.PublicationDemand
+	isOutputHeld bool
 	// period is the running time that pays for the previous cut.
 	period time.Duration
 	// account is the job's at the previous commit of this incarnation, or nil.
@@ -40,23 +41,24 @@ func (c *Coordinator) recordCutCost(checkpoint *gangpb.Checkpoint, duration time
 	p.period, p.account = max(earlyCutCostRatio*cost, earlyCutDurationRatio*duration), account
 }
 
-// isEarlyCutDue reports whether a cut should start now for the sake of published files.
+// isEarlyCutDue reports whether a cut should start now for the sake of published files or held output.
 func (c *Coordinator) isEarlyCutDue() bool {
-	published := c.job.GetPublication()
+	p, published := &c.publication, c.job.GetPublication()
+	hasUnpublishedFiles := p.demand != workerpb.PublicationDemand_PUBLICATION_DEMAND_NONE || published.GetBlockedTime() != nil
 	// A commit releases the checkpoint that a host may be publishing, and the next publication could not start sooner anyway.
-	isPublishing := c.savedOperation != 0 && published.GetCheckpointId() < c.job.Checkpoint.GetId()
-	if c.publication.demand == workerpb.PublicationDemand_PUBLICATION_DEMAND_NONE && published.GetBlockedTime() == nil || isPublishing {
+	isPublishing := c.savedOperation != 0 && published.GetCheckpointId() < c.job.Checkpoint.GetId() && (hasUnpublishedFiles || c.job.MayPublish())
+	if !hasUnpublishedFiles && !p.isOutputHeld || isPublishing {
 		return false
 	}
-	if c.publication.demand == workerpb.PublicationDemand_PUBLICATION_DEMAND_AWAITED {
+	if p.demand == workerpb.PublicationDemand_PUBLICATION_DEMAND_AWAITED {
 		return true
 	}
-	period := max(c.publication.period, minEarlyCutPeriod)
+	period := max(p.period, minEarlyCutPeriod)
 	if c.savedOperation == 0 {
 		period = max(period, earlyCutCostRatio*c.job.Checkpoint.GetPause().AsDuration())
 	}
 	dueTime := getLatest(c.schedule.savedTime, c.schedule.startTime).Add(period)
-	if c.publication.demand == workerpb.PublicationDemand_PUBLICATION_DEMAND_NONE {
+	if p.demand == workerpb.PublicationDemand_PUBLICATION_DEMAND_NONE && !p.isOutputHeld {
 		dueTime = getLatest(dueTime, published.GetBlockedTime().AsTime().Add(gangpb.MaxPublicationBlockTime))
 	}
 	return !c.now.Before(dueTime)

@@ -185,6 +185,7 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 			if !slices.Contains(silent, host) {
 				report := &workerpb.Report{Held: slices.Contains(held, host), MayOverflowStaging: slices.Contains(overflowing, host)}
 				report.PublicationDemand = workerpb.PublicationDemand(workerpb.PublicationDemand_value["PUBLICATION_DEMAND_"+strings.ToUpper(getArgument[string](t, data, "publication"))])
+				report.IsOutputHeld = data.HasArg("held-output")
 				if data.HasArg("waiting") {
 					report.Samples = s.listWaitSamples(host, getArgument[[]string](t, data, "waiting"), getArgument[[]string](t, data, "finished"))
 				}

@@ -73,6 +73,7 @@ func (j *job) buildReport() *workerpb.Report {
 	j.mu.Unlock()
 	if shared != nil {
 		report.PublicationDemand = publicationDemands[shared.files.GetPublicationDemand()]
+		report.IsOutputHeld = shared.log.IsCommitAwaited()
 	}
 	if group != nil {
 		peers := group.ListUnreachableHosts()

@@ -2271,8 +2271,10 @@ type Report struct {
 	MayOverflowStaging bool `protobuf:"varint,21,opt,name=may_overflow_staging,json=mayOverflowStaging" json:"may_overflow_staging,omitempty"`
 	// From the coordinator's host.
 	PublicationDemand PublicationDemand `protobuf:"varint,770,opt,name=publication_demand,json=publicationDemand,enum=gang.worker.v1.PublicationDemand" json:"publication_demand,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From the coordinator's host: a client holds back output until its commit.
+	IsOutputHeld  bool `protobuf:"varint,771,opt,name=is_output_held,json=isOutputHeld" json:"is_output_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -2373,6 +2375,13 @@ func (x *Report) GetPublicationDemand() PublicationDemand {
 		return x.PublicationDemand
 	}
 	return PublicationDemand_PUBLICATION_DEMAND_NONE
+}
+
+func (x *Report) GetIsOutputHeld() bool {
+	if x != nil {
+		return x.IsOutputHeld
+	}
+	return false
 }
 
 type RankExit struct {
@@ -2944,7 +2953,7 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\x12\x1a\n" +
 	"\breporter\x18\x06 \x01(\tR\breporter\x121\n" +
 	"\x15is_replica_disk_fault\x18\x14 \x01(\bR\x12isReplicaDiskFault\x12$\n" +
-	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\x8e\x04\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xb5\x04\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
@@ -2956,7 +2965,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\x12+\n" +
 	"\x11transferred_bytes\x18\x14 \x01(\x04R\x10transferredBytes\x120\n" +
 	"\x14may_overflow_staging\x18\x15 \x01(\bR\x12mayOverflowStaging\x12Q\n" +
-	"\x12publication_demand\x18\x82\x06 \x01(\x0e2!.gang.worker.v1.PublicationDemandR\x11publicationDemand\"\xff\x01\n" +
+	"\x12publication_demand\x18\x82\x06 \x01(\x0e2!.gang.worker.v1.PublicationDemandR\x11publicationDemand\x12%\n" +
+	"\x0eis_output_held\x18\x83\x06 \x01(\bR\fisOutputHeld\"\xff\x01\n" +
 	"\bRankExit\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\x05R\x04code\x12 \n" +

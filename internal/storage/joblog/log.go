@@ -55,6 +55,7 @@ type Log struct {
 	// directory and fileInodes belong to CopyToFiles.
 	directory  Directory
 	fileInodes []uint64
+	positions  commitPositions
 
 	mu            sync.Mutex
 	tails         map[streamKey]tail
@@ -63,7 +64,7 @@ type Log struct {
 	closed        bool
 	// stdinClientCount is the number of calls of HoldStdin in progress.
 	stdinClientCount int
-	// changed is closed and replaced when publishedSize, stdin or closed changes.
+	// changed is closed and replaced when publishedSize, the committed size, stdin or closed changes.
 	changed chan struct{}
 }
 
@@ -92,6 +93,8 @@ func Open(ctx context.Context, directory string, image sparse.Reader) (*Log, err
 		records:    records, stdin: stdin, tails: map[streamKey]tail{},
 		publishedSize: state.RecordsSize, stdinEnded: state.StdinEnded, fileInodes: state.FileInodes, changed: make(chan struct{}),
 	}
+	log.positions.accepted.Store(state.RecordsSize)
+	log.positions.committed.Store(state.RecordsSize)
 	for _, record := range state.Tails {
 		log.tails[streamKey{record.Rank, record.Stream}] = tail{record.Offset, record.Data}
 	}

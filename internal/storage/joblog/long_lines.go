@@ -31,15 +31,23 @@ func (s *printedStream) holdLongLine(data []byte, printBytes func([]byte) error)
 
 func (s *printedStream) appendToLongLine(data []byte) (err error) {
 	if s.longLine == nil {
-		if s.longLine, err = os.CreateTemp("", "gang-line-"); err != nil {
-			return err
-		}
-		if err := os.Remove(s.longLine.Name()); err != nil {
+		if s.longLine, err = createUnlinkedFile(); err != nil {
 			return err
 		}
 	}
 	_, err = s.longLine.Write(data)
 	return err
+}
+
+func createUnlinkedFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "gang-output-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 func (s *printedStream) releaseLongLine(printBytes func([]byte) error) error {

@@ -37,15 +37,19 @@ func (l *Log) Read(ctx context.Context, follow bool, send SendFunc) error {
 		if err != nil {
 			return err
 		}
-		err = sendRecords(l.records.newRangeReader(ctx, start, end), send)
-		if errors.Is(err, os.ErrClosed) {
-			return ErrClosed
-		}
-		if err != nil || !follow {
+		if err := l.sendRange(ctx, start, end, send); err != nil || !follow {
 			return err
 		}
 		start = end
 	}
+}
+
+func (l *Log) sendRange(ctx context.Context, start, end uint64, send SendFunc) error {
+	err := sendRecords(l.records.newRangeReader(ctx, start, end), send)
+	if errors.Is(err, os.ErrClosed) {
+		return ErrClosed
+	}
+	return err
 }
 
 // ReadImage sends the records of a saved log.

@@ -59,5 +59,6 @@ func (s *Snapshot) Accept() {
 	s.log.mu.Lock()
 	defer s.log.mu.Unlock()
 	s.log.records.savedSize = s.state.RecordsSize
+	s.log.positions.accepted.Store(s.state.RecordsSize)
 	s.log.stdin.savedSize = s.state.StdinSize
 }

@@ -167,6 +167,11 @@ func (d *Driver) run() {
 }
 
 func (d *Driver) perform(effects coordinator.Effects) {
+	if effects.OutputCommitted {
+		if log := d.config.GetLog(); log != nil {
+			log.MarkCommitted()
+		}
+	}
 	for _, request := range effects.Requests {
 		d.tasks.Go(func() { d.post(d.send(request)) })
 	}
