@@ -33,8 +33,10 @@ type ConfirmOutputRequest struct {
 	IsPartial bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial" json:"is_partial,omitempty"`
 	// The client has written to the job's output directory, which completes a stalled delivery.
 	IsInOutputDirectory bool `protobuf:"varint,4,opt,name=is_in_output_directory,json=isInOutputDirectory" json:"is_in_output_directory,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if the client has published checkpoint_id of a job that has not ended.
+	Publication   *ClientPublication `protobuf:"bytes,280,opt,name=publication" json:"publication,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmOutputRequest) Reset() {
@@ -95,6 +97,108 @@ func (x *ConfirmOutputRequest) GetIsInOutputDirectory() bool {
 	return false
 }
 
+func (x *ConfirmOutputRequest) GetPublication() *ClientPublication {
+	if x != nil {
+		return x.Publication
+	}
+	return nil
+}
+
+// ClientPublication is the result of a publication for JobSpec.is_published_by_client.
+type ClientPublication struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Job.requeue_time and Job.checkpoint.cut_time when it began.
+	RequeueTime *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=requeue_time,json=requeueTime" json:"requeue_time,omitempty"`
+	CutTime     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=cut_time,json=cutTime" json:"cut_time,omitempty"`
+	// As in DeliverOutputResponse.
+	PublishedSequence uint64   `protobuf:"varint,3,opt,name=published_sequence,json=publishedSequence" json:"published_sequence,omitempty"`
+	BlockingPath      string   `protobuf:"bytes,4,opt,name=blocking_path,json=blockingPath" json:"blocking_path,omitempty"`
+	FileCount         uint64   `protobuf:"varint,5,opt,name=file_count,json=fileCount" json:"file_count,omitempty"`
+	SizeBytes         uint64   `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
+	Warnings          []string `protobuf:"bytes,7,rep,name=warnings" json:"warnings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ClientPublication) Reset() {
+	*x = ClientPublication{}
+	mi := &file_api_gangpb_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientPublication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientPublication) ProtoMessage() {}
+
+func (x *ClientPublication) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientPublication.ProtoReflect.Descriptor instead.
+func (*ClientPublication) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClientPublication) GetRequeueTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RequeueTime
+	}
+	return nil
+}
+
+func (x *ClientPublication) GetCutTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CutTime
+	}
+	return nil
+}
+
+func (x *ClientPublication) GetPublishedSequence() uint64 {
+	if x != nil {
+		return x.PublishedSequence
+	}
+	return 0
+}
+
+func (x *ClientPublication) GetBlockingPath() string {
+	if x != nil {
+		return x.BlockingPath
+	}
+	return ""
+}
+
+func (x *ClientPublication) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *ClientPublication) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ClientPublication) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type ListRelatedOutputsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   string                 `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
@@ -106,7 +210,7 @@ type ListRelatedOutputsRequest struct {
 
 func (x *ListRelatedOutputsRequest) Reset() {
 	*x = ListRelatedOutputsRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[1]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -118,7 +222,7 @@ func (x *ListRelatedOutputsRequest) String() string {
 func (*ListRelatedOutputsRequest) ProtoMessage() {}
 
 func (x *ListRelatedOutputsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[1]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -131,7 +235,7 @@ func (x *ListRelatedOutputsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelatedOutputsRequest.ProtoReflect.Descriptor instead.
 func (*ListRelatedOutputsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListRelatedOutputsRequest) GetJob() string {
@@ -162,7 +266,7 @@ type ListRelatedOutputsResponse struct {
 
 func (x *ListRelatedOutputsResponse) Reset() {
 	*x = ListRelatedOutputsResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[2]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +278,7 @@ func (x *ListRelatedOutputsResponse) String() string {
 func (*ListRelatedOutputsResponse) ProtoMessage() {}
 
 func (x *ListRelatedOutputsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[2]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +291,7 @@ func (x *ListRelatedOutputsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelatedOutputsResponse.ProtoReflect.Descriptor instead.
 func (*ListRelatedOutputsResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListRelatedOutputsResponse) GetEarlierJobs() []*Job {
@@ -219,7 +323,7 @@ type CreateJobRequest struct {
 
 func (x *CreateJobRequest) Reset() {
 	*x = CreateJobRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[3]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +335,7 @@ func (x *CreateJobRequest) String() string {
 func (*CreateJobRequest) ProtoMessage() {}
 
 func (x *CreateJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[3]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +348,7 @@ func (x *CreateJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJobRequest.ProtoReflect.Descriptor instead.
 func (*CreateJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{3}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateJobRequest) GetSpec() *JobSpec {
@@ -290,7 +394,7 @@ type CreateJobResponse struct {
 
 func (x *CreateJobResponse) Reset() {
 	*x = CreateJobResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +406,7 @@ func (x *CreateJobResponse) String() string {
 func (*CreateJobResponse) ProtoMessage() {}
 
 func (x *CreateJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +419,7 @@ func (x *CreateJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJobResponse.ProtoReflect.Descriptor instead.
 func (*CreateJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateJobResponse) GetJob() *Job {
@@ -357,7 +461,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +473,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +486,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobRequest) GetJob() string {
@@ -413,7 +517,7 @@ type InitialJobState struct {
 
 func (x *InitialJobState) Reset() {
 	*x = InitialJobState{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +529,7 @@ func (x *InitialJobState) String() string {
 func (*InitialJobState) ProtoMessage() {}
 
 func (x *InitialJobState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +542,7 @@ func (x *InitialJobState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialJobState.ProtoReflect.Descriptor instead.
 func (*InitialJobState) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InitialJobState) GetState() JobState {
@@ -475,15 +579,17 @@ type UpdateJobRequest struct {
 	// Replaces JobSpec.output_identities, so that a host writes the output of a job that has lost its client.
 	OutputIdentities []*DirectoryIdentity `protobuf:"bytes,6,rep,name=output_identities,json=outputIdentities" json:"output_identities,omitempty"`
 	// With resume, for a job that has ended: it continues from Job.pre_stall_checkpoint, and its later work is discarded.
-	IsBeforeStall bool             `protobuf:"varint,295,opt,name=is_before_stall,json=isBeforeStall" json:"is_before_stall,omitempty"`
-	InitialState  *InitialJobState `protobuf:"bytes,15,opt,name=initial_state,json=initialState" json:"initial_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBeforeStall bool `protobuf:"varint,295,opt,name=is_before_stall,json=isBeforeStall" json:"is_before_stall,omitempty"`
+	// With resume, for a job that has ended: true selects Job.pre_oom_checkpoint, and false the newest. Unset leaves it to the job's cause.
+	IsBeforeFailure *bool            `protobuf:"varint,280,opt,name=is_before_failure,json=isBeforeFailure" json:"is_before_failure,omitempty"`
+	InitialState    *InitialJobState `protobuf:"bytes,15,opt,name=initial_state,json=initialState" json:"initial_state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateJobRequest) Reset() {
 	*x = UpdateJobRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +601,7 @@ func (x *UpdateJobRequest) String() string {
 func (*UpdateJobRequest) ProtoMessage() {}
 
 func (x *UpdateJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +614,7 @@ func (x *UpdateJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateJobRequest.ProtoReflect.Descriptor instead.
 func (*UpdateJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UpdateJobRequest) GetJob() string {
@@ -560,6 +666,13 @@ func (x *UpdateJobRequest) GetIsBeforeStall() bool {
 	return false
 }
 
+func (x *UpdateJobRequest) GetIsBeforeFailure() bool {
+	if x != nil && x.IsBeforeFailure != nil {
+		return *x.IsBeforeFailure
+	}
+	return false
+}
+
 func (x *UpdateJobRequest) GetInitialState() *InitialJobState {
 	if x != nil {
 		return x.InitialState
@@ -576,7 +689,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +701,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +714,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListJobsRequest) GetActiveOnly() bool {
@@ -620,7 +733,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +745,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +758,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -668,7 +781,7 @@ type MigrateRankRequest struct {
 
 func (x *MigrateRankRequest) Reset() {
 	*x = MigrateRankRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +793,7 @@ func (x *MigrateRankRequest) String() string {
 func (*MigrateRankRequest) ProtoMessage() {}
 
 func (x *MigrateRankRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +806,7 @@ func (x *MigrateRankRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateRankRequest.ProtoReflect.Descriptor instead.
 func (*MigrateRankRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MigrateRankRequest) GetJob() string {
@@ -738,7 +851,7 @@ type SignalJobRequest struct {
 
 func (x *SignalJobRequest) Reset() {
 	*x = SignalJobRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +863,7 @@ func (x *SignalJobRequest) String() string {
 func (*SignalJobRequest) ProtoMessage() {}
 
 func (x *SignalJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +876,7 @@ func (x *SignalJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalJobRequest.ProtoReflect.Descriptor instead.
 func (*SignalJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignalJobRequest) GetJob() string {
@@ -810,7 +923,7 @@ type HostRequest struct {
 
 func (x *HostRequest) Reset() {
 	*x = HostRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[12]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +935,7 @@ func (x *HostRequest) String() string {
 func (*HostRequest) ProtoMessage() {}
 
 func (x *HostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[12]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +948,7 @@ func (x *HostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRequest.ProtoReflect.Descriptor instead.
 func (*HostRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostRequest) GetHost() string {
@@ -856,7 +969,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[13]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +981,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[13]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +994,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -912,7 +1025,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[14]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1037,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[14]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1050,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListEventsRequest) GetJob() string {
@@ -977,7 +1090,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[15]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1102,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[15]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1115,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EventBatch) GetEvents() []*Event {
@@ -1016,13 +1129,24 @@ var File_api_gangpb_cluster_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x01\n" +
+	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe0\x01\n" +
 	"\x14ConfirmOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12#\n" +
 	"\rcheckpoint_id\x18\x02 \x01(\x04R\fcheckpointId\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x03 \x01(\bR\tisPartial\x123\n" +
-	"\x16is_in_output_directory\x18\x04 \x01(\bR\x13isInOutputDirectory\"U\n" +
+	"\x16is_in_output_directory\x18\x04 \x01(\bR\x13isInOutputDirectory\x12=\n" +
+	"\vpublication\x18\x98\x02 \x01(\v2\x1a.gang.v1.ClientPublicationR\vpublication\"\xb7\x02\n" +
+	"\x11ClientPublication\x12=\n" +
+	"\frequeue_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\x125\n" +
+	"\bcut_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\x12-\n" +
+	"\x12published_sequence\x18\x03 \x01(\x04R\x11publishedSequence\x12#\n" +
+	"\rblocking_path\x18\x04 \x01(\tR\fblockingPath\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x05 \x01(\x04R\tfileCount\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1a\n" +
+	"\bwarnings\x18\a \x03(\tR\bwarnings\"U\n" +
 	"\x19ListRelatedOutputsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12&\n" +
 	"\x0fawaited_job_ids\x18\x02 \x03(\tR\rawaitedJobIds\"{\n" +
@@ -1050,7 +1174,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x0fInitialJobState\x12'\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x11.gang.v1.JobStateR\x05state\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
-	"\trank_host\x18\x03 \x01(\tR\brankHost\"\x84\x03\n" +
+	"\trank_host\x18\x03 \x01(\tR\brankHost\"\xb8\x03\n" +
 	"\x10UpdateJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x128\n" +
 	"\n" +
@@ -1059,7 +1183,8 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x15memory_bytes_per_rank\x18\x04 \x01(\x04B\x05\xaa\x01\x02\b\x01R\x12memoryBytesPerRank\x12\x16\n" +
 	"\x06resume\x18\x05 \x01(\bR\x06resume\x12G\n" +
 	"\x11output_identities\x18\x06 \x03(\v2\x1a.gang.v1.DirectoryIdentityR\x10outputIdentities\x12'\n" +
-	"\x0fis_before_stall\x18\xa7\x02 \x01(\bR\risBeforeStall\x12=\n" +
+	"\x0fis_before_stall\x18\xa7\x02 \x01(\bR\risBeforeStall\x122\n" +
+	"\x11is_before_failure\x18\x98\x02 \x01(\bB\x05\xaa\x01\x02\b\x01R\x0fisBeforeFailure\x12=\n" +
 	"\rinitial_state\x18\x0f \x01(\v2\x18.gang.v1.InitialJobStateR\finitialState\"2\n" +
 	"\x0fListJobsRequest\x12\x1f\n" +
 	"\vactive_only\x18\x01 \x01(\bR\n" +
@@ -1135,111 +1260,115 @@ func file_api_gangpb_cluster_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_cluster_proto_rawDescData
 }
 
-var file_api_gangpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_gangpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_gangpb_cluster_proto_goTypes = []any{
 	(*ConfirmOutputRequest)(nil),       // 0: gang.v1.ConfirmOutputRequest
-	(*ListRelatedOutputsRequest)(nil),  // 1: gang.v1.ListRelatedOutputsRequest
-	(*ListRelatedOutputsResponse)(nil), // 2: gang.v1.ListRelatedOutputsResponse
-	(*CreateJobRequest)(nil),           // 3: gang.v1.CreateJobRequest
-	(*CreateJobResponse)(nil),          // 4: gang.v1.CreateJobResponse
-	(*JobRequest)(nil),                 // 5: gang.v1.JobRequest
-	(*InitialJobState)(nil),            // 6: gang.v1.InitialJobState
-	(*UpdateJobRequest)(nil),           // 7: gang.v1.UpdateJobRequest
-	(*ListJobsRequest)(nil),            // 8: gang.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),           // 9: gang.v1.ListJobsResponse
-	(*MigrateRankRequest)(nil),         // 10: gang.v1.MigrateRankRequest
-	(*SignalJobRequest)(nil),           // 11: gang.v1.SignalJobRequest
-	(*HostRequest)(nil),                // 12: gang.v1.HostRequest
-	(*ListHostsResponse)(nil),          // 13: gang.v1.ListHostsResponse
-	(*ListEventsRequest)(nil),          // 14: gang.v1.ListEventsRequest
-	(*EventBatch)(nil),                 // 15: gang.v1.EventBatch
-	(*Job)(nil),                        // 16: gang.v1.Job
-	(*JobSpec)(nil),                    // 17: gang.v1.JobSpec
-	(JobState)(0),                      // 18: gang.v1.JobState
-	(*durationpb.Duration)(nil),        // 19: google.protobuf.Duration
-	(*DirectoryIdentity)(nil),          // 20: gang.v1.DirectoryIdentity
-	(SignalTarget)(0),                  // 21: gang.v1.SignalTarget
-	(*Host)(nil),                       // 22: gang.v1.Host
-	(*timestamppb.Timestamp)(nil),      // 23: google.protobuf.Timestamp
-	(*Event)(nil),                      // 24: gang.v1.Event
-	(*ListJobSummariesRequest)(nil),    // 25: gang.v1.ListJobSummariesRequest
-	(*emptypb.Empty)(nil),              // 26: google.protobuf.Empty
-	(*ListJobSummariesResponse)(nil),   // 27: gang.v1.ListJobSummariesResponse
-	(*Chunk)(nil),                      // 28: gang.v1.Chunk
+	(*ClientPublication)(nil),          // 1: gang.v1.ClientPublication
+	(*ListRelatedOutputsRequest)(nil),  // 2: gang.v1.ListRelatedOutputsRequest
+	(*ListRelatedOutputsResponse)(nil), // 3: gang.v1.ListRelatedOutputsResponse
+	(*CreateJobRequest)(nil),           // 4: gang.v1.CreateJobRequest
+	(*CreateJobResponse)(nil),          // 5: gang.v1.CreateJobResponse
+	(*JobRequest)(nil),                 // 6: gang.v1.JobRequest
+	(*InitialJobState)(nil),            // 7: gang.v1.InitialJobState
+	(*UpdateJobRequest)(nil),           // 8: gang.v1.UpdateJobRequest
+	(*ListJobsRequest)(nil),            // 9: gang.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),           // 10: gang.v1.ListJobsResponse
+	(*MigrateRankRequest)(nil),         // 11: gang.v1.MigrateRankRequest
+	(*SignalJobRequest)(nil),           // 12: gang.v1.SignalJobRequest
+	(*HostRequest)(nil),                // 13: gang.v1.HostRequest
+	(*ListHostsResponse)(nil),          // 14: gang.v1.ListHostsResponse
+	(*ListEventsRequest)(nil),          // 15: gang.v1.ListEventsRequest
+	(*EventBatch)(nil),                 // 16: gang.v1.EventBatch
+	(*timestamppb.Timestamp)(nil),      // 17: google.protobuf.Timestamp
+	(*Job)(nil),                        // 18: gang.v1.Job
+	(*JobSpec)(nil),                    // 19: gang.v1.JobSpec
+	(JobState)(0),                      // 20: gang.v1.JobState
+	(*durationpb.Duration)(nil),        // 21: google.protobuf.Duration
+	(*DirectoryIdentity)(nil),          // 22: gang.v1.DirectoryIdentity
+	(SignalTarget)(0),                  // 23: gang.v1.SignalTarget
+	(*Host)(nil),                       // 24: gang.v1.Host
+	(*Event)(nil),                      // 25: gang.v1.Event
+	(*ListJobSummariesRequest)(nil),    // 26: gang.v1.ListJobSummariesRequest
+	(*emptypb.Empty)(nil),              // 27: google.protobuf.Empty
+	(*ListJobSummariesResponse)(nil),   // 28: gang.v1.ListJobSummariesResponse
+	(*Chunk)(nil),                      // 29: gang.v1.Chunk
 }
 var file_api_gangpb_cluster_proto_depIdxs = []int32{
-	16, // 0: gang.v1.ListRelatedOutputsResponse.earlier_jobs:type_name -> gang.v1.Job
-	16, // 1: gang.v1.ListRelatedOutputsResponse.successors:type_name -> gang.v1.Job
-	17, // 2: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
-	17, // 3: gang.v1.CreateJobRequest.joint_specs:type_name -> gang.v1.JobSpec
-	16, // 4: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
-	6,  // 5: gang.v1.JobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	18, // 6: gang.v1.InitialJobState.state:type_name -> gang.v1.JobState
-	19, // 7: gang.v1.UpdateJobRequest.time_limit:type_name -> google.protobuf.Duration
-	20, // 8: gang.v1.UpdateJobRequest.output_identities:type_name -> gang.v1.DirectoryIdentity
-	6,  // 9: gang.v1.UpdateJobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	16, // 10: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
-	6,  // 11: gang.v1.MigrateRankRequest.initial_state:type_name -> gang.v1.InitialJobState
-	21, // 12: gang.v1.SignalJobRequest.target:type_name -> gang.v1.SignalTarget
-	6,  // 13: gang.v1.SignalJobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	22, // 14: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
-	23, // 15: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
-	24, // 16: gang.v1.EventBatch.events:type_name -> gang.v1.Event
-	3,  // 17: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
-	5,  // 18: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
-	5,  // 19: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
-	5,  // 20: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
-	8,  // 21: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
-	25, // 22: gang.v1.Cluster.ListJobSummaries:input_type -> gang.v1.ListJobSummariesRequest
-	5,  // 23: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
-	5,  // 24: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
-	7,  // 25: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
-	5,  // 26: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
-	10, // 27: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
-	5,  // 28: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
-	5,  // 29: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
-	5,  // 30: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
-	11, // 31: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
-	0,  // 32: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
-	1,  // 33: gang.v1.Cluster.ListRelatedOutputs:input_type -> gang.v1.ListRelatedOutputsRequest
-	5,  // 34: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
-	26, // 35: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
-	12, // 36: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
-	12, // 37: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
-	12, // 38: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
-	14, // 39: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	26, // 40: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
-	26, // 41: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
-	4,  // 42: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	26, // 43: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
-	16, // 44: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	16, // 45: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	9,  // 46: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	27, // 47: gang.v1.Cluster.ListJobSummaries:output_type -> gang.v1.ListJobSummariesResponse
-	16, // 48: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	16, // 49: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
-	16, // 50: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
-	16, // 51: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	16, // 52: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	16, // 53: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	16, // 54: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	16, // 55: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	26, // 56: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	26, // 57: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
-	2,  // 58: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
-	26, // 59: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	13, // 60: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	22, // 61: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	22, // 62: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	26, // 63: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	15, // 64: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	28, // 65: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
-	26, // 66: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
-	42, // [42:67] is the sub-list for method output_type
-	17, // [17:42] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	1,  // 0: gang.v1.ConfirmOutputRequest.publication:type_name -> gang.v1.ClientPublication
+	17, // 1: gang.v1.ClientPublication.requeue_time:type_name -> google.protobuf.Timestamp
+	17, // 2: gang.v1.ClientPublication.cut_time:type_name -> google.protobuf.Timestamp
+	18, // 3: gang.v1.ListRelatedOutputsResponse.earlier_jobs:type_name -> gang.v1.Job
+	18, // 4: gang.v1.ListRelatedOutputsResponse.successors:type_name -> gang.v1.Job
+	19, // 5: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
+	19, // 6: gang.v1.CreateJobRequest.joint_specs:type_name -> gang.v1.JobSpec
+	18, // 7: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
+	7,  // 8: gang.v1.JobRequest.initial_state:type_name -> gang.v1.InitialJobState
+	20, // 9: gang.v1.InitialJobState.state:type_name -> gang.v1.JobState
+	21, // 10: gang.v1.UpdateJobRequest.time_limit:type_name -> google.protobuf.Duration
+	22, // 11: gang.v1.UpdateJobRequest.output_identities:type_name -> gang.v1.DirectoryIdentity
+	7,  // 12: gang.v1.UpdateJobRequest.initial_state:type_name -> gang.v1.InitialJobState
+	18, // 13: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
+	7,  // 14: gang.v1.MigrateRankRequest.initial_state:type_name -> gang.v1.InitialJobState
+	23, // 15: gang.v1.SignalJobRequest.target:type_name -> gang.v1.SignalTarget
+	7,  // 16: gang.v1.SignalJobRequest.initial_state:type_name -> gang.v1.InitialJobState
+	24, // 17: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
+	17, // 18: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
+	25, // 19: gang.v1.EventBatch.events:type_name -> gang.v1.Event
+	4,  // 20: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
+	6,  // 21: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
+	6,  // 22: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
+	6,  // 23: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
+	9,  // 24: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
+	26, // 25: gang.v1.Cluster.ListJobSummaries:input_type -> gang.v1.ListJobSummariesRequest
+	6,  // 26: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
+	6,  // 27: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
+	8,  // 28: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
+	6,  // 29: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
+	11, // 30: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
+	6,  // 31: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
+	6,  // 32: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
+	6,  // 33: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
+	12, // 34: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
+	0,  // 35: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
+	2,  // 36: gang.v1.Cluster.ListRelatedOutputs:input_type -> gang.v1.ListRelatedOutputsRequest
+	6,  // 37: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
+	27, // 38: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
+	13, // 39: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
+	13, // 40: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
+	13, // 41: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
+	15, // 42: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	27, // 43: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	27, // 44: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	5,  // 45: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	27, // 46: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
+	18, // 47: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	18, // 48: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	10, // 49: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	28, // 50: gang.v1.Cluster.ListJobSummaries:output_type -> gang.v1.ListJobSummariesResponse
+	18, // 51: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	18, // 52: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
+	18, // 53: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
+	18, // 54: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	18, // 55: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	18, // 56: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	18, // 57: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	18, // 58: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	27, // 59: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	27, // 60: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
+	3,  // 61: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
+	27, // 62: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	14, // 63: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	24, // 64: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	24, // 65: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	27, // 66: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	16, // 67: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	29, // 68: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	27, // 69: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	45, // [45:70] is the sub-list for method output_type
+	20, // [20:45] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_cluster_proto_init() }
@@ -1258,7 +1387,7 @@ func file_api_gangpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_cluster_proto_rawDesc), len(file_api_gangpb_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

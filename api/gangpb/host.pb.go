@@ -108,8 +108,10 @@ type HostDescription struct {
 	Version   string       `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
 	// The agent's ClusterProtocolVersion.
 	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The memory of the commodity zone, or 0 if it is unknown.
+	CommodityMemoryBytes uint64 `protobuf:"varint,280,opt,name=commodity_memory_bytes,json=commodityMemoryBytes,proto3" json:"commodity_memory_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HostDescription) Reset() {
@@ -247,6 +249,13 @@ func (x *HostDescription) GetProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *HostDescription) GetCommodityMemoryBytes() uint64 {
+	if x != nil {
+		return x.CommodityMemoryBytes
+	}
+	return 0
+}
+
 type Isolation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -334,8 +343,10 @@ type HostLoad struct {
 	// read from main memory. Each is the median of recent probes, or 0 if unknown.
 	ComputeSpeed         float64 `protobuf:"fixed64,61,opt,name=compute_speed,json=computeSpeed,proto3" json:"compute_speed,omitempty"`
 	MemoryBytesPerSecond float64 `protobuf:"fixed64,62,opt,name=memory_bytes_per_second,json=memoryBytesPerSecond,proto3" json:"memory_bytes_per_second,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The IDs of the batch jobs that are throttled.
+	ThrottledJobs []string `protobuf:"bytes,280,rep,name=throttled_jobs,json=throttledJobs,proto3" json:"throttled_jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostLoad) Reset() {
@@ -459,6 +470,13 @@ func (x *HostLoad) GetMemoryBytesPerSecond() float64 {
 	return 0
 }
 
+func (x *HostLoad) GetThrottledJobs() []string {
+	if x != nil {
+		return x.ThrottledJobs
+	}
+	return nil
+}
+
 type Host struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Description *HostDescription       `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
@@ -574,7 +592,7 @@ var File_api_gangpb_host_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\"\xb7\x04\n" +
+	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\"\xee\x04\n" +
 	"\x0fHostDescription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\aaddress\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\x12\x19\n" +
@@ -592,11 +610,12 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\x18storage_bytes_per_second\x18\f \x01(\x04R\x15storageBytesPerSecond\x120\n" +
 	"\tisolation\x18\r \x03(\v2\x12.gang.v1.IsolationR\tisolation\x12\x18\n" +
 	"\aversion\x18\x0e \x01(\tR\aversion\x12)\n" +
-	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"R\n" +
+	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\x125\n" +
+	"\x16commodity_memory_bytes\x18\x98\x02 \x01(\x04R\x14commodityMemoryBytes\"R\n" +
 	"\tIsolation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bin_force\x18\x02 \x01(\bR\ainForce\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x9c\x04\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xc4\x04\n" +
 	"\bHostLoad\x12,\n" +
 	"\x12reserved_cpus_used\x18\x01 \x01(\rR\x10reservedCpusUsed\x12;\n" +
 	"\x1areserved_memory_bytes_used\x18\x02 \x01(\x04R\x17reservedMemoryBytesUsed\x12\x14\n" +
@@ -611,7 +630,8 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\rneighbor_cpus\x18< \x01(\x01R\fneighborCpus\x12*\n" +
 	"\x11disk_queue_length\x18? \x01(\x01R\x0fdiskQueueLength\x12#\n" +
 	"\rcompute_speed\x18= \x01(\x01R\fcomputeSpeed\x125\n" +
-	"\x17memory_bytes_per_second\x18> \x01(\x01R\x14memoryBytesPerSecond\"\xb4\x03\n" +
+	"\x17memory_bytes_per_second\x18> \x01(\x01R\x14memoryBytesPerSecond\x12&\n" +
+	"\x0ethrottled_jobs\x18\x98\x02 \x03(\tR\rthrottledJobs\"\xb4\x03\n" +
 	"\x04Host\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gang.v1.HostStateR\x05state\x12%\n" +

@@ -344,7 +344,16 @@ type JobSpec struct {
 	OutboundDestinations []string `protobuf:"bytes,761,rep,name=outbound_destinations,json=outboundDestinations" json:"outbound_destinations,omitempty"`
 	// A stall of this duration restarts the job once if its checkpoint precedes the stall, and otherwise fails it.
 	// Unset means that a stall is only reported.
-	StallTimeout  *durationpb.Duration `protobuf:"bytes,295,opt,name=stall_timeout,json=stallTimeout" json:"stall_timeout,omitempty"`
+	StallTimeout *durationpb.Duration `protobuf:"bytes,295,opt,name=stall_timeout,json=stallTimeout" json:"stall_timeout,omitempty"`
+	// While output_identities is empty, a client that follows the job publishes its files, and its outbound messages wait for that.
+	IsPublishedByClient bool `protobuf:"varint,280,opt,name=is_published_by_client,json=isPublishedByClient" json:"is_published_by_client,omitempty"`
+	// Batch jobs only: what the job takes of its host's commodity zone. 0 means undeclared. The memory is also its limit.
+	BatchCpuCount    uint32 `protobuf:"varint,281,opt,name=batch_cpu_count,json=batchCpuCount" json:"batch_cpu_count,omitempty"`
+	BatchMemoryBytes uint64 `protobuf:"varint,282,opt,name=batch_memory_bytes,json=batchMemoryBytes" json:"batch_memory_bytes,omitempty"`
+	// Batch jobs only: after a fault, the job restarts from its newest checkpoint or its input instead of failing.
+	Requeues bool `protobuf:"varint,283,opt,name=requeues" json:"requeues,omitempty"`
+	// Batch jobs only: host applies to the first start alone.
+	MayLeaveHost  bool `protobuf:"varint,284,opt,name=may_leave_host,json=mayLeaveHost" json:"may_leave_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +701,41 @@ func (x *JobSpec) GetStallTimeout() *durationpb.Duration {
 		return x.StallTimeout
 	}
 	return nil
+}
+
+func (x *JobSpec) GetIsPublishedByClient() bool {
+	if x != nil {
+		return x.IsPublishedByClient
+	}
+	return false
+}
+
+func (x *JobSpec) GetBatchCpuCount() uint32 {
+	if x != nil {
+		return x.BatchCpuCount
+	}
+	return 0
+}
+
+func (x *JobSpec) GetBatchMemoryBytes() uint64 {
+	if x != nil {
+		return x.BatchMemoryBytes
+	}
+	return 0
+}
+
+func (x *JobSpec) GetRequeues() bool {
+	if x != nil {
+		return x.Requeues
+	}
+	return false
+}
+
+func (x *JobSpec) GetMayLeaveHost() bool {
+	if x != nil {
+		return x.MayLeaveHost
+	}
+	return false
 }
 
 // Root is a directory or regular file that is part of a job's state, at its true path.
@@ -1454,8 +1498,8 @@ type Job struct {
 	// A second saved state. While a job that did not succeed is ended, it is the newest state from which
 	// the job can run, and checkpoint is its output. Resuming exchanges the two, until the next commit.
 	RetainedCheckpoint *Checkpoint `protobuf:"bytes,40,opt,name=retained_checkpoint,json=retainedCheckpoint" json:"retained_checkpoint,omitempty"`
-	// The newest saved state from before the kernel killed a process at its memory limit, if later ones have been saved.
-	// A job that fails with CAUSE_KIND_MEMORY_LIMIT resumes from it.
+	// The newest saved state from before the kernel killed a process at its memory limit or a step's task failed, if later
+	// ones have been saved. A job that then fails resumes from it.
 	PreOomCheckpoint *Checkpoint `protobuf:"bytes,600,opt,name=pre_oom_checkpoint,json=preOomCheckpoint" json:"pre_oom_checkpoint,omitempty"`
 	// The saved state before those of a stall, while the newest has may_be_stalled. Only UpdateJobRequest.is_before_stall uses it.
 	PreStallCheckpoint *Checkpoint `protobuf:"bytes,295,opt,name=pre_stall_checkpoint,json=preStallCheckpoint" json:"pre_stall_checkpoint,omitempty"`
@@ -2191,6 +2235,8 @@ type Checkpoint struct {
 	TimeAccount *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
 	// The kernel had killed a process of some rank at its memory limit before this cut.
 	FollowsOomKill bool `protobuf:"varint,600,opt,name=follows_oom_kill,json=followsOomKill" json:"follows_oom_kill,omitempty"`
+	// The tasks of the job's steps that had failed before this cut. It may be too high.
+	TaskFailureCount uint64 `protobuf:"varint,280,opt,name=task_failure_count,json=taskFailureCount" json:"task_failure_count,omitempty"`
 	// All ranks waited in the same MPI calls from before this cut until its commit was requested.
 	MayBeStalled bool `protobuf:"varint,295,opt,name=may_be_stalled,json=mayBeStalled" json:"may_be_stalled,omitempty"`
 	// The previous checkpoint has may_be_stalled too, and no MPI call has completed since.
@@ -2318,6 +2364,13 @@ func (x *Checkpoint) GetFollowsOomKill() bool {
 		return x.FollowsOomKill
 	}
 	return false
+}
+
+func (x *Checkpoint) GetTaskFailureCount() uint64 {
+	if x != nil {
+		return x.TaskFailureCount
+	}
+	return 0
 }
 
 func (x *Checkpoint) GetMayBeStalled() bool {
@@ -2927,7 +2980,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaf\x0f\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\x11\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2981,7 +3034,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x0epublished_logs\x18\x86\x06 \x03(\tR\rpublishedLogs\x12\x1c\n" +
 	"\truns_once\x18\xf8\x05 \x01(\bR\brunsOnce\x124\n" +
 	"\x15outbound_destinations\x18\xf9\x05 \x03(\tR\x14outboundDestinations\x12?\n" +
-	"\rstall_timeout\x18\xa7\x02 \x01(\v2\x19.google.protobuf.DurationR\fstallTimeoutJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"x\n" +
+	"\rstall_timeout\x18\xa7\x02 \x01(\v2\x19.google.protobuf.DurationR\fstallTimeout\x124\n" +
+	"\x16is_published_by_client\x18\x98\x02 \x01(\bR\x13isPublishedByClient\x12'\n" +
+	"\x0fbatch_cpu_count\x18\x99\x02 \x01(\rR\rbatchCpuCount\x12-\n" +
+	"\x12batch_memory_bytes\x18\x9a\x02 \x01(\x04R\x10batchMemoryBytes\x12\x1b\n" +
+	"\brequeues\x18\x9b\x02 \x01(\bR\brequeues\x12%\n" +
+	"\x0emay_leave_host\x18\x9c\x02 \x01(\bR\fmayLeaveHostJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"x\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\ais_file\x18\x02 \x01(\bR\x06isFile\x12\x1f\n" +
@@ -3116,7 +3174,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\"\xcb\x05\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\"\xfa\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -3135,7 +3193,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"commitTime\x12/\n" +
 	"\x05pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05pause\x127\n" +
 	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x12)\n" +
-	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\x12%\n" +
+	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\x12-\n" +
+	"\x12task_failure_count\x18\x98\x02 \x01(\x04R\x10taskFailureCount\x12%\n" +
 	"\x0emay_be_stalled\x18\xa7\x02 \x01(\bR\fmayBeStalled\x12(\n" +
 	"\x0fcontinues_stall\x18\xa8\x02 \x01(\bR\x0econtinuesStall\"\xc0\x01\n" +
 	"\n" +

@@ -348,8 +348,10 @@ type DownloadOutputRequest struct {
 	RestoredInputs [][]byte `protobuf:"bytes,10,rep,name=restored_inputs,json=restoredInputs" json:"restored_inputs,omitempty"`
 	// The versions of files that the client has from an earlier transfer. Their contents are left out.
 	WrittenVersions []uint64 `protobuf:"fixed64,11,rep,packed,name=written_versions,json=writtenVersions" json:"written_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, only what Job.publication lacks is sent, and the call fails unless this is the job's checkpoint.
+	PublishedCheckpointId uint64 `protobuf:"varint,280,opt,name=published_checkpoint_id,json=publishedCheckpointId" json:"published_checkpoint_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DownloadOutputRequest) Reset() {
@@ -403,11 +405,21 @@ func (x *DownloadOutputRequest) GetWrittenVersions() []uint64 {
 	return nil
 }
 
+func (x *DownloadOutputRequest) GetPublishedCheckpointId() uint64 {
+	if x != nil {
+		return x.PublishedCheckpointId
+	}
+	return 0
+}
+
 type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data" json:"data,omitempty"`
+	// In the last chunk for DownloadOutputRequest.published_checkpoint_id: as in DeliverOutputResponse.
+	PublishedSequence uint64 `protobuf:"varint,280,opt,name=published_sequence,json=publishedSequence" json:"published_sequence,omitempty"`
+	BlockingPath      []byte `protobuf:"bytes,281,opt,name=blocking_path,json=blockingPath" json:"blocking_path,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -443,6 +455,20 @@ func (*Chunk) Descriptor() ([]byte, []int) {
 func (x *Chunk) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Chunk) GetPublishedSequence() uint64 {
+	if x != nil {
+		return x.PublishedSequence
+	}
+	return 0
+}
+
+func (x *Chunk) GetBlockingPath() []byte {
+	if x != nil {
+		return x.BlockingPath
 	}
 	return nil
 }
@@ -1116,14 +1142,17 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"\x82\x01\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\"\xbb\x01\n" +
 	"\x15DownloadOutputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12'\n" +
 	"\x0frestored_inputs\x18\n" +
 	" \x03(\fR\x0erestoredInputs\x12)\n" +
-	"\x10written_versions\x18\v \x03(\x06R\x0fwrittenVersions\"\x1b\n" +
+	"\x10written_versions\x18\v \x03(\x06R\x0fwrittenVersions\x127\n" +
+	"\x17published_checkpoint_id\x18\x98\x02 \x01(\x04R\x15publishedCheckpointId\"q\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"w\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12.\n" +
+	"\x12published_sequence\x18\x98\x02 \x01(\x04R\x11publishedSequence\x12$\n" +
+	"\rblocking_path\x18\x99\x02 \x01(\fR\fblockingPath\"w\n" +
 	"\x0fReadLogsRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x125\n" +

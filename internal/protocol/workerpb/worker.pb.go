@@ -744,7 +744,9 @@ func (x *Start) GetSignals() []*gangpb.JobSignal {
 type Freeze struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in a cut. In a migration, only these ranks and their streams are captured.
-	MovingRanks   []uint32 `protobuf:"varint,1,rep,packed,name=moving_ranks,json=movingRanks" json:"moving_ranks,omitempty"`
+	MovingRanks []uint32 `protobuf:"varint,1,rep,packed,name=moving_ranks,json=movingRanks" json:"moving_ranks,omitempty"`
+	// The cut saves only the job directory and the logs.
+	OmitsRanks    bool `protobuf:"varint,280,opt,name=omits_ranks,json=omitsRanks" json:"omits_ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +786,13 @@ func (x *Freeze) GetMovingRanks() []uint32 {
 		return x.MovingRanks
 	}
 	return nil
+}
+
+func (x *Freeze) GetOmitsRanks() bool {
+	if x != nil {
+		return x.OmitsRanks
+	}
+	return false
 }
 
 // Capture runs once all hosts are frozen. It captures receive queues and the shared state.
@@ -1475,7 +1484,8 @@ func (x *Place) GetJob() *gangpb.Job {
 // Stop kills the host's ranks and flushes their output. It fails if a stream was broken.
 type Stop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If positive, ranks get SIGTERM and this long to exit, with no hold, and streams are not checked.
+	// If positive, ranks get SIGTERM and this long to exit and to send their outbound bytes, with no hold, and streams
+	// are not checked. A Stop that follows an interrupted one sends no second SIGTERM.
 	GracePeriod   *durationpb.Duration `protobuf:"bytes,1,opt,name=grace_period,json=gracePeriod" json:"grace_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1805,6 +1815,10 @@ type Result struct {
 	WorkAtRisk *WorkAtRisk `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk" json:"work_at_risk,omitempty"`
 	// From Capture: the kernel has killed a process of a rank at its memory limit.
 	FollowsOomKill bool `protobuf:"varint,600,opt,name=follows_oom_kill,json=followsOomKill" json:"follows_oom_kill,omitempty"`
+	// From Capture and Stop: the host's part of Checkpoint.task_failure_count.
+	TaskFailureCount uint64 `protobuf:"varint,280,opt,name=task_failure_count,json=taskFailureCount" json:"task_failure_count,omitempty"`
+	// From a Stop without a grace period: a rank has exited with outbound bytes that are not sent yet.
+	HasUnsentBytes bool `protobuf:"varint,281,opt,name=has_unsent_bytes,json=hasUnsentBytes" json:"has_unsent_bytes,omitempty"`
 	// From Scan.
 	Changes        []*MemoryChange `protobuf:"bytes,16,rep,name=changes" json:"changes,omitempty"`
 	ProbeReference []byte          `protobuf:"bytes,17,opt,name=probe_reference,json=probeReference" json:"probe_reference,omitempty"`
@@ -1947,6 +1961,20 @@ func (x *Result) GetWorkAtRisk() *WorkAtRisk {
 func (x *Result) GetFollowsOomKill() bool {
 	if x != nil {
 		return x.FollowsOomKill
+	}
+	return false
+}
+
+func (x *Result) GetTaskFailureCount() uint64 {
+	if x != nil {
+		return x.TaskFailureCount
+	}
+	return 0
+}
+
+func (x *Result) GetHasUnsentBytes() bool {
+	if x != nil {
+		return x.HasUnsentBytes
 	}
 	return false
 }
@@ -2844,9 +2872,11 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\aPrepare\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\"5\n" +
 	"\x05Start\x12,\n" +
-	"\asignals\x18\x01 \x03(\v2\x12.gang.v1.JobSignalR\asignals\"+\n" +
+	"\asignals\x18\x01 \x03(\v2\x12.gang.v1.JobSignalR\asignals\"M\n" +
 	"\x06Freeze\x12!\n" +
-	"\fmoving_ranks\x18\x01 \x03(\rR\vmovingRanks\"\t\n" +
+	"\fmoving_ranks\x18\x01 \x03(\rR\vmovingRanks\x12 \n" +
+	"\vomits_ranks\x18\x98\x02 \x01(\bR\n" +
+	"omitsRanks\"\t\n" +
 	"\aCapture\"\b\n" +
 	"\x06Resume\"\xcc\x02\n" +
 	"\x04Save\x12+\n" +
@@ -2909,7 +2939,7 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\fRepinnedRank\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1b\n" +
 	"\tfrom_cpus\x18\x02 \x03(\x05R\bfromCpus\x12\x17\n" +
-	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\x90\b\n" +
+	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xea\b\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
@@ -2927,7 +2957,9 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\brepinned\x18( \x03(\v2\x1c.gang.worker.v1.RepinnedRankR\brepinned\x12<\n" +
 	"\fwork_at_risk\x18\t \x01(\v2\x1a.gang.worker.v1.WorkAtRiskR\n" +
 	"workAtRisk\x12)\n" +
-	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\x126\n" +
+	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\x12-\n" +
+	"\x12task_failure_count\x18\x98\x02 \x01(\x04R\x10taskFailureCount\x12)\n" +
+	"\x10has_unsent_bytes\x18\x99\x02 \x01(\bR\x0ehasUnsentBytes\x126\n" +
 	"\achanges\x18\x10 \x03(\v2\x1c.gang.worker.v1.MemoryChangeR\achanges\x12'\n" +
 	"\x0fprobe_reference\x18\x11 \x01(\fR\x0eprobeReference\x12(\n" +
 	"\x10bytes_per_second\x18\x12 \x01(\x01R\x0ebytesPerSecond\x12:\n" +

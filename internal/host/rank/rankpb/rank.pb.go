@@ -41,6 +41,8 @@ type State struct {
 	ExitCode *int32 `protobuf:"varint,7,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
 	// The kernel has killed a process of the rank at its memory limit.
 	WasOomKilled bool `protobuf:"varint,9,opt,name=was_oom_killed,json=wasOomKilled" json:"was_oom_killed,omitempty"`
+	// For each rank: the tasks that have failed in its slot.
+	TaskFailureCount uint64 `protobuf:"varint,280,opt,name=task_failure_count,json=taskFailureCount" json:"task_failure_count,omitempty"`
 	// Fields 3 to 7 and 9 describe the VM's first rank. These have the same fields for its other ranks.
 	OtherRanks []*State `protobuf:"bytes,8,rep,name=other_ranks,json=otherRanks" json:"other_ranks,omitempty"`
 	// The guest.Phase of each rank, which its new timing page lacks until its next MPI call returns.
@@ -137,6 +139,13 @@ func (x *State) GetWasOomKilled() bool {
 	return false
 }
 
+func (x *State) GetTaskFailureCount() uint64 {
+	if x != nil {
+		return x.TaskFailureCount
+	}
+	return 0
+}
+
 func (x *State) GetOtherRanks() []*State {
 	if x != nil {
 		return x.OtherRanks
@@ -215,7 +224,7 @@ var File_internal_host_rank_rankpb_rank_proto protoreflect.FileDescriptor
 
 const file_internal_host_rank_rankpb_rank_proto_rawDesc = "" +
 	"\n" +
-	"$internal/host/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a!internal/protocol/pmipb/pmi.proto\x1a'internal/protocol/vnetpb/endpoint.proto\x1a'internal/protocol/workerpb/worker.proto\"\xc5\x03\n" +
+	"$internal/host/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a!internal/protocol/pmipb/pmi.proto\x1a'internal/protocol/vnetpb/endpoint.proto\x1a'internal/protocol/workerpb/worker.proto\"\xf4\x03\n" +
 	"\x05State\x12,\n" +
 	"\x04exit\x18\x01 \x01(\v2\x18.gang.worker.v1.RankExitR\x04exit\x122\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x16.gang.vnet.v1.EndpointR\bendpoint\x12+\n" +
@@ -224,7 +233,8 @@ const file_internal_host_rank_rankpb_rank_proto_rawDesc = "" +
 	"\bfile_ids\x18\x05 \x03(\x04R\afileIds\x12,\n" +
 	"\x12stdin_was_readable\x18\x06 \x01(\bR\x10stdinWasReadable\x12\"\n" +
 	"\texit_code\x18\a \x01(\x05B\x05\xaa\x01\x02\b\x01R\bexitCode\x12$\n" +
-	"\x0ewas_oom_killed\x18\t \x01(\bR\fwasOomKilled\x124\n" +
+	"\x0ewas_oom_killed\x18\t \x01(\bR\fwasOomKilled\x12-\n" +
+	"\x12task_failure_count\x18\x98\x02 \x01(\x04R\x10taskFailureCount\x124\n" +
 	"\vother_ranks\x18\b \x03(\v2\x13.gang.rank.v1.StateR\n" +
 	"otherRanks\x12\x1c\n" +
 	"\tmpi_phase\x18\xa7\x02 \x01(\x05R\bmpiPhase\x12\x19\n" +
