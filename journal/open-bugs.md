@@ -25,7 +25,7 @@ These are in addition to the README's list. Most are known only from reading the
 | Named pipes | A restart within the 10 s of a pipe between VMs forgets the earlier opens. A pipe that appears later in a host tree is writable |
 | Live bases | After the host replaces a root, a write can get `EROFS` for 1 s. A process in a directory that the host renames finds it removed. A failed job that is never resumed leaves `.gang-displaced-original-*` links. `..` needs no search permission |
 | Publication | A job that is being stopped never sends a message that follows a newly closed file |
-| Processes | Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. Without root, `SO_PEERCRED` of an accepted connection names process 0. A background process that waits without end for a lock holds the job. A killed agent can stay in state `D` until another starts |
+| Processes | Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. A background process that waits without end for a lock holds the job. A killed agent can stay in state `D` until another starts |
 | Steps | A static `mpirun` is not replaced. Each slot fetches the whole PMI table, so a step's start sends a quadratic number of bytes. A small step can overtake a waiting one without limit |
 | Outages | A stream whose receive window was full can stay idle for as long as the outage lasted. Before Linux 6.15, an agent that stalls for 3 s in an outage can cost a restart. The standby fetches no job directory for a lost coordinator. An overloaded host can be evicted although it is healthy |
 | Faulty hosts | A job rolls back if its ranks are blocked in a write to a faulty disk, or its files there are unreadable or exceed `staging_memory`. A job that has written over an eighth of the disk's reserve can get `ENOSPC` while a save fills the disk. A link that is slow only for small messages or single hosts is not found |

@@ -39,3 +39,10 @@ The sender of an unread message (`SCM_CREDENTIALS`) is not restored, because a r
 Two wrong guesses. State D of the caller was taken to mean that the freeze had interrupted it, but `SECCOMP_IOCTL_NOTIF_ADDFD` alone causes that state; the freezer now reports its threads.
 And an `EPOLLOUT` edge was kept whenever bytes were unacknowledged, for fear of a write that had failed for lack of memory. Delayed acknowledgments made that true after every move,
 and such a failure shrinks the buffer, so the socket does not poll as writable anyway.
+
+## `SO_PEERCRED` without root
+
+A user namespace with one ID cannot set groups, so the peer was process 0. The process ID is the only other credential that varies, so a child
+that shares the agent's memory and descriptors makes the call, and a table maps its ID to the guest's. The first query copies the answer into `SO_MARK`, and each
+checkpoint makes one, so a later reuse of that ID does no harm. Letting the guest connect by itself would reopen the race above. A queue of clients for each
+listener would need an `accept` in the agent, and a key for listeners whose relative paths are equal. Neither was built.

@@ -220,7 +220,7 @@ func (r *fileRestore) bindUnixSocket(index uint32, saved *vmpb.UnixSocket) (err 
 	if err != nil || !saved.IsListening {
 		return err
 	}
-	return peercred.RunForProcess(saved.PeerPid, func() error { return unix.Listen(int(r.descriptions[index]), int(saved.Backlog)) })
+	return peercred.Listen(int(r.descriptions[index]), int(saved.Backlog), saved.PeerPid)
 }
 
 func (r *fileRestore) connectUnixSocket(index uint32, saved *vmpb.UnixSocket) error {

@@ -63,7 +63,7 @@ func (e *Endpoint) connectUnix(call socketCall, address []byte) error {
 		address = fmt.Appendf(address[:2], "/proc/self/fd/%d", target)
 	}
 	connect := func() error {
-		return peercred.RunForProcess(proctree.ReadInnermostPID(int(call.threadID)), func() error { return connectRaw(call.descriptor, address) })
+		return peercred.Connect(call.descriptor, address, proctree.ReadInnermostPID(int(call.threadID)))
 	}
 	if isNonblocking(call.descriptor) {
 		return connect()
