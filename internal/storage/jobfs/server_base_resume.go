@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 
@@ -61,93 +60,73 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 	return s.config.ReadLaterOutput(func(later sparse.Reader) error { return s.hideLaterOutput(ctx, later, manifest.Id) })
 }
 
-// hideLaterOutput makes the live bases look as if image, a later state of this job, had never been written to them.
+// hideLaterOutput makes the live bases look as if neither image, a later state of this job, nor any output that was rolled back before it had been written to them.
 func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, inputID string) error {
 	later, _, err := readTree(ctx, image)
 	if err != nil {
 		return err
 	}
-	known, inputs := map[string]int64{}, map[string]*jobfspb.Entry{}
+	s.tree.setUndoneChanges(s.tree.listUndoneChanges(later))
+	importTimes := map[string]int64{}
 	for _, input := range s.tree.baseInputs {
-		known[string(input.Path)] = input.FirstChangeTime
+		importTimes[string(input.Path)] = input.FirstChangeTime
 	}
-	for _, input := range later.baseInputs {
-		if inputs[string(input.Path)] == nil && input.FirstChangeTime > known[string(input.Path)] {
-			inputs[string(input.Path)] = input
+	for _, change := range s.tree.undoneChanges {
+		jobPath := string(change.Path)
+		parent, name := s.tree.findDirectory(path.Dir(jobPath)), path.Base(jobPath)
+		if parent == nil || parent.base == nil {
+			continue
+		}
+		if change.Outputs != nil {
+			s.tree.addWhiteout(parent, change.Outputs)
+		}
+		if existing := parent.children.byName[name]; change.Input.GetFirstChangeTime() > importTimes[jobPath] && (existing == nil || existing.isBase) {
+			err := s.restoreBaseInput(ctx, parent, change, inputID)
+			if truePath := path.Join(parent.base.getPath(), name); errors.Is(err, unix.EACCES) {
+				return fmt.Errorf("%w: the job's earlier run has changed %s, and the job's owner may not read its previous version; restore the permissions and resume the job", ErrBaseChanged, truePath)
+			} else if err != nil {
+				return fmt.Errorf("restore %s: %w", truePath, err)
+			}
+		}
+		if existing := parent.children.byName[name]; existing != nil && existing.isBase && change.Outputs != nil {
+			s.dropBaseLink(existing) // The next lookup finds it again, unless it is an output.
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(inputs)) {
-		if err := s.restoreBaseInput(ctx, inputs[name], later.findLink(name), inputID); err != nil {
-			return err
-		}
-	}
-	s.hideLaterEntries(s.tree.inodes[rootInode], later.inodes[rootInode])
 	return nil
 }
 
-// hideLaterEntries adds whiteouts at and below directory for the entries of later, which has the same path in the later state.
-func (s *Server) hideLaterEntries(directory, later *inode) {
-	for name, entry := range later.children.byName {
-		existing := directory.children.byName[name]
-		isSameDirectory := existing != nil && existing.child.children != nil && entry.child.children != nil
-		switch {
-		case entry.isBase:
-		case isSameDirectory:
-			s.hideLaterEntries(existing.child, entry.child)
-		case directory.base != nil && (entry.child.base == nil || entry.child.isCreatedDirectory()):
-			s.tree.hideOwnVersions(directory, name, entry.child)
-			if existing != nil && existing.isBase { // The next lookup finds it again, unless it is the output.
-				s.dropBaseLink(existing)
-			}
-		}
-	}
-	if directory.base == nil {
-		return
-	}
-	for _, whiteout := range later.children.whiteouts {
-		if whiteout.OwnTimes != nil {
-			s.tree.addWhiteout(directory, &jobfspb.Whiteout{Name: whiteout.Name, OwnTimes: whiteout.OwnTimes})
-		}
-	}
-}
-
-// restoreBaseInput imports the version that a path had before the later state changed it into laterEntry, which is nil for a removal.
-// A version that someone else has put there since stays live.
-func (s *Server) restoreBaseInput(ctx context.Context, input *jobfspb.Entry, laterEntry *link, inputID string) error {
-	jobPath, name := string(input.Path), path.Base(string(input.Path))
-	parent := s.tree.findDirectory(path.Dir(jobPath))
-	if parent == nil || parent.base == nil {
-		return nil
-	}
-	existing := parent.children.byName[name]
-	if existing != nil && !existing.isBase {
-		return nil
-	}
+// restoreBaseInput imports the input of change into parent, which has the whiteout for its outputs. A version that someone else has put there stays live.
+func (s *Server) restoreBaseInput(ctx context.Context, parent *inode, change *jobfspb.UndoneChange, inputID string) error {
+	input, name := change.Input, path.Base(string(change.Path))
 	truePath := path.Join(parent.base.getPath(), name)
-	original := &livebase.Status{Mode: input.Mode, GroupID: input.GetGroupId(), Size: input.Size, ModificationTime: input.ModificationTime, ChangeTime: input.ModificationTime, SymlinkTarget: input.SymlinkTarget}
 	var file livebase.File
 	if !dirformat.IsDirectory(input.Mode) {
 		statuses, err := s.config.Base.Stat(ctx, truePath)
 		if err != nil {
-			return fmt.Errorf("examine %s: %w", truePath, err)
+			return err
 		}
-		current, isAppended := statuses[0], laterEntry.isAtInputPath() && laterEntry.child.live != nil && laterEntry.child.live.AppendOffset != nil
-		hasOriginalContents := hasVersion(current, input) || current != nil && laterEntry.isAtInputPath() &&
-			(isAppended && current.Size >= input.Size || laterEntry.child.version == 0 && hasVersion(current, laterEntry.child.describeVersion()))
-		// An interrupted transfer may have removed the input without creating the directory that replaces it.
-		isRemoved := current == nil && (laterEntry == nil || laterEntry.isBase || laterEntry.child.children != nil)
-		isReplaced := laterEntry != nil && current != nil &&
-			(hasVersion(current, laterEntry.child.describeVersion()) || laterEntry.child.children != nil && dirformat.IsDirectory(current.Mode))
-		if !hasOriginalContents && !isRemoved && !isReplaced {
+		current := statuses[0]
+		if current != nil && !hasInputContents(current, change) && !parent.isWhitedOut(name, current) {
 			return nil
 		}
 		if dirformat.IsRegular(input.Mode) && input.Mode&dirformat.ModeUnreadable == 0 {
-			if file, err = s.openOriginal(ctx, truePath, dirformat.GetOriginalName(inputID, jobPath), hasOriginalContents); err != nil {
+			originalName := dirformat.GetOriginalName(inputID, string(change.Path), input.Size, input.ModificationTime)
+			if file, err = s.openOriginal(ctx, truePath, originalName, change); err != nil {
 				return err
 			}
-			defer file.Close()
+			if file.File != nil {
+				defer file.Close()
+			} else if current != nil || change.IsRemoved {
+				return fmt.Errorf("%w: the job's earlier run has replaced or removed the file, and its previous version %s is missing", ErrBaseChanged, originalName)
+			}
+		}
+		// With an original, the path may be absent only because a transfer is replacing it.
+		if current == nil && !change.IsRemoved && file.File == nil {
+			return nil
 		}
 	}
+	original := &livebase.Status{Mode: input.Mode, GroupID: input.GetGroupId(), Size: input.Size, ModificationTime: input.ModificationTime, ChangeTime: input.ModificationTime, SymlinkTarget: input.SymlinkTarget}
+	existing := parent.children.byName[name]
 	if existing != nil && ((existing.child.mode^input.Mode)&unix.S_IFMT != 0 || !bytes.Equal(existing.child.symlinkTarget, input.SymlinkTarget)) {
 		s.dropBaseLink(existing)
 		existing = nil
@@ -166,14 +145,14 @@ func (s *Server) restoreBaseInput(ctx context.Context, input *jobfspb.Entry, lat
 			return errors.Join(copyHostFile(ctx, file.File, input.Size, write))
 		})
 		if err := wait(); err != nil {
-			return fmt.Errorf("copy the original of %s: %w", truePath, err)
+			return err
 		}
 	}
 	if node.base != nil {
 		s.tree.applyStatus(node, truePath, original)
 		s.tree.importFile(node)
 	}
-	if laterEntry.isAtInputPath() && laterEntry.child.live != nil && laterEntry.child.live.AppendOffset != nil {
+	if change.IsAppended {
 		// The next transfer takes back what the earlier one appended.
 		node.beginAppends()
 		node.version++
@@ -181,28 +160,37 @@ func (s *Server) restoreBaseInput(ctx context.Context, input *jobfspb.Entry, lat
 	return nil
 }
 
-// isAtInputPath reports whether l, which may be nil, is an input of which no ancestor has been renamed.
-func (l *link) isAtInputPath() bool {
-	return l != nil && l.isInput && (l.isInputOfBase() || len(l.parent.links) == 0 || l.parent.links[0].isAtInputPath())
-}
-
 func hasVersion(status *livebase.Status, version *jobfspb.Entry) bool {
 	return status != nil && computeVersionFingerprint(describeBaseStatus(status)) == computeVersionFingerprint(version)
 }
 
-// openOriginal opens the hard link originalName that a transfer has left for truePath. isInPlace permits the file at truePath if there is none.
-// The link comes first, because the output can have the size and time of the input.
-func (s *Server) openOriginal(ctx context.Context, truePath, originalName string, isInPlace bool) (file livebase.File, err error) {
-	err = unix.ENOENT
+// hasInputContents reports whether the file with status begins with the input of change, unless an output has replaced it.
+func hasInputContents(status *livebase.Status, change *jobfspb.UndoneChange) bool {
+	input := change.Input
+	return hasVersion(status, input) || dirformat.IsRegular(status.Mode) &&
+		(change.IsAppended && status.Size >= input.Size || status.Size == input.Size && slices.Contains(change.UpdatedTimes, status.ModificationTime))
+}
+
+// openOriginal opens a file that begins with the input of change, or none. That is the hard link originalName if a transfer has created it,
+// because an output can have the size and time of the input. A transfer may be running, so the link is looked up after truePath is opened.
+func (s *Server) openOriginal(ctx context.Context, truePath, originalName string, change *jobfspb.UndoneChange) (livebase.File, error) {
+	current, currentErr := s.config.Base.Open(ctx, truePath)
+	original, err := livebase.File{}, error(unix.ENOENT)
 	for directory := truePath; errors.Is(err, unix.ENOENT) && directory != "/"; {
 		directory = path.Dir(directory)
-		file, err = s.config.Base.Open(ctx, path.Join(directory, originalName))
+		original, err = s.config.Base.Open(ctx, path.Join(directory, originalName))
 	}
-	if errors.Is(err, unix.ENOENT) && isInPlace {
-		file, err = s.config.Base.Open(ctx, truePath)
+	if currentErr == nil {
+		if errors.Is(err, unix.ENOENT) && hasInputContents(current.Status, change) {
+			return current, nil
+		}
+		current.Close()
 	}
 	if errors.Is(err, unix.ENOENT) {
-		err = fmt.Errorf("%w: the job's earlier run has replaced or removed %s, and its previous version %s is missing", ErrBaseChanged, truePath, originalName)
+		err = currentErr
 	}
-	return file, err
+	if errors.Is(err, unix.ENOENT) {
+		err = nil
+	}
+	return original, err
 }

@@ -1115,7 +1115,9 @@ type Tree struct {
 	// What the paths of live bases held before the job first changed something at or below them. They extend InputManifest.entries.
 	BaseInputs []*Entry `protobuf:"bytes,30,rep,name=base_inputs,json=baseInputs,proto3" json:"base_inputs,omitempty"`
 	// The job has asked for an exclusive lock on a file in a live base, which did not exclude other jobs.
-	HasBaseLocks  bool `protobuf:"varint,31,opt,name=has_base_locks,json=hasBaseLocks,proto3" json:"has_base_locks,omitempty"`
+	HasBaseLocks bool `protobuf:"varint,31,opt,name=has_base_locks,json=hasBaseLocks,proto3" json:"has_base_locks,omitempty"`
+	// Sorted by path.
+	UndoneChanges []*UndoneChange `protobuf:"bytes,35,rep,name=undone_changes,json=undoneChanges,proto3" json:"undone_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1201,103 @@ func (x *Tree) GetHasBaseLocks() bool {
 	return false
 }
 
+func (x *Tree) GetUndoneChanges() []*UndoneChange {
+	if x != nil {
+		return x.UndoneChanges
+	}
+	return nil
+}
+
+// UndoneChange describes what a path of a live base may hold because of the outputs that resumes have rolled back.
+// Each of those outputs may be written wholly, partly or not at all, and its transfer may still be running.
+type UndoneChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The newest version that one of those runs found there, if any.
+	Input *Entry `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
+	// Matches the versions that the outputs have at the path.
+	Outputs *Whiteout `protobuf:"bytes,3,opt,name=outputs,proto3" json:"outputs,omitempty"`
+	// Whether an output lacks the input, or appends to it.
+	IsRemoved  bool `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	IsAppended bool `protobuf:"varint,5,opt,name=is_appended,json=isAppended,proto3" json:"is_appended,omitempty"`
+	// The modification times that outputs give the input without changing its contents.
+	UpdatedTimes  []int64 `protobuf:"fixed64,6,rep,packed,name=updated_times,json=updatedTimes,proto3" json:"updated_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoneChange) Reset() {
+	*x = UndoneChange{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoneChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoneChange) ProtoMessage() {}
+
+func (x *UndoneChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoneChange.ProtoReflect.Descriptor instead.
+func (*UndoneChange) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *UndoneChange) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *UndoneChange) GetInput() *Entry {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+func (x *UndoneChange) GetOutputs() *Whiteout {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+func (x *UndoneChange) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
+func (x *UndoneChange) GetIsAppended() bool {
+	if x != nil {
+		return x.IsAppended
+	}
+	return false
+}
+
+func (x *UndoneChange) GetUpdatedTimes() []int64 {
+	if x != nil {
+		return x.UpdatedTimes
+	}
+	return nil
+}
+
 // Entry describes a path of the input or output directory.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1265,7 +1364,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1376,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1389,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -1523,7 +1622,7 @@ type InputManifest struct {
 
 func (x *InputManifest) Reset() {
 	*x = InputManifest{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1634,7 @@ func (x *InputManifest) String() string {
 func (*InputManifest) ProtoMessage() {}
 
 func (x *InputManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1647,7 @@ func (x *InputManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputManifest.ProtoReflect.Descriptor instead.
 func (*InputManifest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InputManifest) GetId() string {
@@ -1616,7 +1715,7 @@ type InheritedChange struct {
 
 func (x *InheritedChange) Reset() {
 	*x = InheritedChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1727,7 @@ func (x *InheritedChange) String() string {
 func (*InheritedChange) ProtoMessage() {}
 
 func (x *InheritedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1740,7 @@ func (x *InheritedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChange.ProtoReflect.Descriptor instead.
 func (*InheritedChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InheritedChange) GetPath() []byte {
@@ -1726,7 +1825,7 @@ type VolumeIndex_Object struct {
 
 func (x *VolumeIndex_Object) Reset() {
 	*x = VolumeIndex_Object{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1837,7 @@ func (x *VolumeIndex_Object) String() string {
 func (*VolumeIndex_Object) ProtoMessage() {}
 
 func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1984,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xa9\x02\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xea\x02\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -1895,7 +1994,17 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x12all_paths_sequence\x18) \x01(\x04R\x10allPathsSequence\x122\n" +
 	"\vbase_inputs\x18\x1e \x03(\v2\x11.gang.jobfs.EntryR\n" +
 	"baseInputs\x12$\n" +
-	"\x0ehas_base_locks\x18\x1f \x01(\bR\fhasBaseLocks\"\x8d\t\n" +
+	"\x0ehas_base_locks\x18\x1f \x01(\bR\fhasBaseLocks\x12?\n" +
+	"\x0eundone_changes\x18# \x03(\v2\x18.gang.jobfs.UndoneChangeR\rundoneChanges\"\xe0\x01\n" +
+	"\fUndoneChange\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
+	"\x05input\x18\x02 \x01(\v2\x11.gang.jobfs.EntryR\x05input\x12.\n" +
+	"\aoutputs\x18\x03 \x01(\v2\x14.gang.jobfs.WhiteoutR\aoutputs\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
+	"\vis_appended\x18\x05 \x01(\bR\n" +
+	"isAppended\x12#\n" +
+	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\x8d\t\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -1969,7 +2078,7 @@ func file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(Lock_Type)(0),             // 0: gang.jobfs.Lock.Type
 	(*Attributes)(nil),         // 1: gang.jobfs.Attributes
@@ -1986,10 +2095,11 @@ var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(*Lock)(nil),               // 12: gang.jobfs.Lock
 	(*HeldLock)(nil),           // 13: gang.jobfs.HeldLock
 	(*Tree)(nil),               // 14: gang.jobfs.Tree
-	(*Entry)(nil),              // 15: gang.jobfs.Entry
-	(*InputManifest)(nil),      // 16: gang.jobfs.InputManifest
-	(*InheritedChange)(nil),    // 17: gang.jobfs.InheritedChange
-	(*VolumeIndex_Object)(nil), // 18: gang.jobfs.VolumeIndex.Object
+	(*UndoneChange)(nil),       // 15: gang.jobfs.UndoneChange
+	(*Entry)(nil),              // 16: gang.jobfs.Entry
+	(*InputManifest)(nil),      // 17: gang.jobfs.InputManifest
+	(*InheritedChange)(nil),    // 18: gang.jobfs.InheritedChange
+	(*VolumeIndex_Object)(nil), // 19: gang.jobfs.VolumeIndex.Object
 }
 var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Attributes.base:type_name -> gang.jobfs.BaseReference
@@ -2001,24 +2111,27 @@ var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	9,  // 6: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
 	6,  // 7: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
 	5,  // 8: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
-	18, // 9: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	19, // 9: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
 	0,  // 10: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
 	12, // 11: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
 	8,  // 12: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
 	13, // 13: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	15, // 14: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
-	15, // 15: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	15, // 16: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	15, // 17: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	15, // 18: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	17, // 19: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	3,  // 20: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
-	10, // 21: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 14: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
+	15, // 15: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
+	16, // 16: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
+	3,  // 17: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
+	16, // 18: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	16, // 19: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	16, // 20: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	16, // 21: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	18, // 22: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	3,  // 23: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	10, // 24: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
@@ -2028,15 +2141,15 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 	}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -280,7 +280,9 @@ type OutputRecord struct {
 	// Identify the inputs whose removal is complete. Whatever has come to their paths since is not the job's to remove.
 	AppliedRemovals []uint64 `protobuf:"fixed64,6,rep,packed,name=applied_removals,json=appliedRemovals,proto3" json:"applied_removals,omitempty"`
 	// The local paths of the hard links that dirformat.GetOriginalName describes.
-	Originals     [][]byte `protobuf:"bytes,30,rep,name=originals,proto3" json:"originals,omitempty"`
+	Originals [][]byte `protobuf:"bytes,30,rep,name=originals,proto3" json:"originals,omitempty"`
+	// The appends that a transfer has begun, with their local path and append_offset.
+	Appends       []*OutputRecord_Mark `protobuf:"bytes,31,rep,name=appends,proto3" json:"appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *OutputRecord) GetAppliedRemovals() []uint64 {
 func (x *OutputRecord) GetOriginals() [][]byte {
 	if x != nil {
 		return x.Originals
+	}
+	return nil
+}
+
+func (x *OutputRecord) GetAppends() []*OutputRecord_Mark {
+	if x != nil {
+		return x.Appends
 	}
 	return nil
 }
@@ -602,7 +611,7 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\x11modification_time\x18\x03 \x01(\x03R\x10modificationTime\x12\x1e\n" +
 	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
 	"\t_group_idB\x06\n" +
-	"\x04kind\"\xab\x03\n" +
+	"\x04kind\"\xe4\x03\n" +
 	"\fOutputRecord\x12<\n" +
 	"\x10displaced_inputs\x18\x01 \x03(\v2\x11.gang.jobfs.EntryR\x0fdisplacedInputs\x123\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\x05marks\x123\n" +
@@ -610,7 +619,8 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\x0efollowed_links\x18\x04 \x03(\v2\x11.gang.jobfs.EntryR\rfollowedLinks\x12#\n" +
 	"\rwritten_roots\x18\x05 \x03(\fR\fwrittenRoots\x12)\n" +
 	"\x10applied_removals\x18\x06 \x03(\x06R\x0fappliedRemovals\x12\x1c\n" +
-	"\toriginals\x18\x1e \x03(\fR\toriginals\x1aK\n" +
+	"\toriginals\x18\x1e \x03(\fR\toriginals\x127\n" +
+	"\aappends\x18\x1f \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\aappends\x1aK\n" +
 	"\x04Mark\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\aversion\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06originB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
@@ -646,13 +656,14 @@ var file_internal_storage_jobfs_jobfspb_transfer_proto_depIdxs = []int32{
 	4,  // 6: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
 	3,  // 7: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
 	5,  // 8: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
-	5,  // 9: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
-	5,  // 10: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 9: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
+	5,  // 10: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
+	5,  // 11: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_transfer_proto_init() }

@@ -224,20 +224,28 @@ func countCommonBytes(first, second io.Reader) (count int64) {
 	}
 }
 
+// hasWholeRun reports whether the run of record is in the file, although the record may not say so. head is the tail up to the start of the run.
+func (t appendTarget) hasWholeRun(record appendRecord, head io.Reader) bool {
+	hasher := xxh3.New()
+	_, err := io.Copy(hasher, io.MultiReader(head, io.NewSectionReader(t.file, record.runOffset, record.runLength)))
+	return err == nil && hasher.Sum64() == record.endHash
+}
+
 // reconcileRecord returns the record of the part of tail that the file has. It takes back what a rolled-back run appended, if nothing follows it.
 func (t appendTarget) reconcileRecord(record appendRecord, tail *io.SectionReader, size int64) (appendRecord, error) {
 	if record.isComplete && hashPrefix(tail, record.runStart+record.runLength) == record.endHash {
 		return record, nil
 	}
-	keptRun := record
+	keptRun, isUndone := record, hashPrefix(tail, record.runStart+record.runLength) != record.endHash
 	if hashPrefix(tail, record.runStart) != record.startHash {
 		keptRun = appendRecord{inode: record.inode}
 	} else {
 		keptRun.runLength = countCommonBytes(io.NewSectionReader(t.file, record.runOffset, record.runLength), io.NewSectionReader(tail, record.runStart, tail.Size()))
-		if !record.isComplete {
+		hasWholeRun := record.isComplete || isUndone && t.hasWholeRun(record, io.NewSectionReader(tail, 0, record.runStart))
+		if !hasWholeRun && (!isUndone || size <= record.runOffset+keptRun.runLength) {
 			return keptRun, nil
 		}
-		if size == record.runOffset+record.runLength {
+		if hasWholeRun && size == record.runOffset+record.runLength {
 			if err := t.lease.checkValidity(); err != nil {
 				return record, err
 			}

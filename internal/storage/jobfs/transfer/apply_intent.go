@@ -25,7 +25,10 @@ func (a *applier) recordIntent() error {
 	for _, input := range a.changes.Removals {
 		directories = append(directories, path.Dir(string(input.Path)))
 	}
-	if err := a.lease.registerDirectories(directories...); err != nil || a.options.IsFinal {
+	if err := a.lease.registerDirectories(directories...); err != nil {
+		return err
+	}
+	if err := a.markInterruptedAppends(); err != nil || a.options.IsFinal {
 		return err
 	}
 	for _, entry := range a.changes.Entries {
@@ -60,6 +63,7 @@ func (a *applier) planEntry(entry *jobfspb.Entry) {
 	name := string(entry.Path)
 	existing := a.statWithoutLinks(name)
 	kind := a.selectOrigin(entry, name, existing)
+	a.planAppend(entry, existing)
 	switch {
 	case existing == nil:
 	case existing.IsDir() && dirformat.IsDirectory(entry.Mode):
@@ -87,6 +91,9 @@ func (a *applier) listEarlierLinks() []*jobfspb.Entry {
 func (a *applier) completeRecord(isComplete bool) {
 	// After an error, the record of recordIntent stays.
 	if !a.options.IsFinal {
+		if isComplete {
+			clear(a.record.appends)
+		}
 		_ = a.lease.saveRecord(a.record)
 	} else if isComplete {
 		a.removeOriginals()

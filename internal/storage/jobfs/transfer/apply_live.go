@@ -65,7 +65,7 @@ func (a *applier) planOriginals() map[string]string {
 			for isRemoved[directory] {
 				directory = path.Dir(directory)
 			}
-			links[name] = path.Join(directory, dirformat.GetOriginalName(a.changes.InputID, getJobPath(name)))
+			links[name] = path.Join(directory, dirformat.GetOriginalName(a.changes.InputID, getJobPath(name), input.Size, input.ModificationTime))
 			a.record.originals[links[name]] = true
 		}
 	}
@@ -78,8 +78,11 @@ func (a *applier) needsOriginal(input *jobfspb.Entry) bool {
 		return false
 	}
 	info := a.statWithoutLinks(name)
-	if info == nil || a.resemblesInput(input, name, info) {
-		return info != nil
+	if info == nil {
+		return false
+	}
+	if a.resemblesInput(input, name, info) && !a.readOrigin(name, info).isOutput() {
+		return true
 	}
 	// A file to which an earlier transfer has appended still begins with the input.
 	_, isAppended := appendTarget{applier: a, localPath: name}.loadRecord(info.Sys().(*syscall.Stat_t).Ino)
@@ -89,11 +92,7 @@ func (a *applier) needsOriginal(input *jobfspb.Entry) bool {
 // keepOriginals ignores errors: a resume that lacks an original fails, and names it.
 func (a *applier) keepOriginals(links map[string]string) {
 	for name, linkPath := range links {
-		// An earlier transfer may have kept a version that the user has since replaced.
-		if info := a.statWithoutLinks(name); info != nil && !a.readOrigin(name, info).isOutput() && !a.hasVersion(linkPath, info) {
-			_ = a.root.Remove(linkPath)
-		}
-		if a.root.createHardLink(name, linkPath) == nil {
+		if a.lease.checkValidity() == nil && a.root.createHardLink(name, linkPath) == nil {
 			a.unsyncedPaths[path.Dir(linkPath)] = true
 		}
 	}

@@ -33,6 +33,7 @@ type outputRecord struct {
 	writtenRoots    map[string]bool
 	originals       map[string]bool
 	appliedRemovals map[uint64]bool
+	appends         map[string]*jobfspb.OutputRecord_Mark
 	// saved is the encoding of what the directory has.
 	saved []byte
 }
@@ -54,6 +55,7 @@ func (l *Lease) loadRecord() (*outputRecord, error) {
 	r := &outputRecord{
 		displacedInputs: map[string]*jobfspb.Entry{}, followedLinks: map[string]*jobfspb.Entry{}, writtenRoots: map[string]bool{}, originals: map[string]bool{},
 		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{}, appliedRemovals: map[uint64]bool{},
+		appends: map[string]*jobfspb.OutputRecord_Mark{},
 	}
 	contents, err := l.root.readFile(recordFilePrefix+l.jobKey, maxListingBytes)
 	attribute, _ := l.root.getAttribute(".", recordAttributePrefix+l.jobKey, maxAttributeBytes)
@@ -92,6 +94,11 @@ func (r *outputRecord) mergeEncoding(encoded []byte) error {
 		name := string(mark.GetVersion().GetPath())
 		r.marks[name] = append(r.marks[name], mark)
 	}
+	for _, mark := range saved.Appends {
+		if name := mark.GetVersion().GetPath(); isValidLocalPath(name) {
+			r.appends[string(name)] = mark
+		}
+	}
 	for _, update := range saved.Updates {
 		if isValidLocalPath(update.GetInput().GetPath()) {
 			r.addUpdate(update)
@@ -118,6 +125,9 @@ func (r *outputRecord) encode() ([]byte, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.marks)) {
 		saved.Marks = append(saved.Marks, r.marks[name]...)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.appends)) {
+		saved.Appends = append(saved.Appends, r.appends[name])
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.updates)) {
 		saved.Updates = append(saved.Updates, r.updates[name]...)

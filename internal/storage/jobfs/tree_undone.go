@@ -1,0 +1,127 @@
+package jobfs
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"path"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// A job's record retains only its newest output, but a live base may still hold parts of any earlier one. So each resume adds the
+// output that it rolls back to a list in the tree, and the next output carries that list. It is keyed by path, because a run
+// may rename or remove the directories. See journal/repeated-resumes.md.
+
+func (t *tree) setUndoneChanges(changes []*jobfspb.UndoneChange) {
+	computeCost := func(changes []*jobfspb.UndoneChange) (byteCount int) {
+		for _, change := range changes {
+			byteCount += dirformat.LinkCostBytes + len(change.Path)
+		}
+		return byteCount
+	}
+	t.metadataBytes += computeCost(changes) - computeCost(t.undoneChanges)
+	t.undoneChanges = changes
+}
+
+// undoneChanges is indexed by job path.
+type undoneChanges map[string]*jobfspb.UndoneChange
+
+// listUndoneChanges returns the undone changes of later, a descendant of t, together with the changes of later itself.
+func (t *tree) listUndoneChanges(later *tree) []*jobfspb.UndoneChange {
+	changes := undoneChanges{}
+	for _, change := range later.undoneChanges {
+		changes[string(change.Path)] = proto.CloneOf(change)
+	}
+	inputs := map[string]*jobfspb.Entry{}
+	for _, input := range later.baseInputs {
+		inputs[string(input.Path)] = input
+	}
+	for jobPath, input := range inputs {
+		changes.addInput(input, later.findLink(jobPath))
+	}
+	changes.addOutputs(".", t.inodes[rootInode], later.inodes[rootInode])
+	return slices.SortedFunc(maps.Values(changes), func(first, second *jobfspb.UndoneChange) int { return bytes.Compare(first.Path, second.Path) })
+}
+
+func (c undoneChanges) getOrCreate(jobPath string) *jobfspb.UndoneChange {
+	if c[jobPath] == nil {
+		c[jobPath] = &jobfspb.UndoneChange{Path: []byte(jobPath)}
+	}
+	return c[jobPath]
+}
+
+// addInput records what an output does to input. entry is what the output has at that path, or nil.
+func (c undoneChanges) addInput(input *jobfspb.Entry, entry *link) {
+	change := c.getOrCreate(string(input.Path))
+	if change.Input != nil && computeVersionFingerprint(change.Input) != computeVersionFingerprint(input) {
+		change.IsAppended, change.UpdatedTimes = false, nil
+	}
+	switch change.Input = input; {
+	case dirformat.IsDirectory(input.Mode):
+		if entry == nil || !entry.isAtInputPath() {
+			// The directory that this or the next output creates there has another identity.
+			change.Outputs = joinWhiteouts(change.Outputs, &jobfspb.Whiteout{Name: []byte(path.Base(string(input.Path))), Fingerprints: []uint64{anyDirectoryFingerprint}})
+		}
+	case entry == nil || entry.isBase || entry.child.children != nil:
+		change.IsRemoved = true
+	case !dirformat.IsRegular(input.Mode):
+		change.IsRemoved = change.IsRemoved || !entry.isAtInputPath() // Without RENAME_EXCHANGE, a replacement begins with a removal.
+	case !entry.isAtInputPath():
+	case entry.child.hasOnlyAppends():
+		change.IsAppended = true
+	case entry.child.version == 0 && !slices.Contains(change.UpdatedTimes, entry.child.modificationTime):
+		change.UpdatedTimes = append(change.UpdatedTimes, entry.child.modificationTime)
+	}
+}
+
+// addOutputs records the entries of later, an output's directory at jobPath, that could appear in a live base.
+// current is the resumed job's own directory at that path, or nil.
+func (c undoneChanges) addOutputs(jobPath string, current, later *inode) {
+	isLive := current == nil || current.base != nil
+	addWhiteout := func(name string, whiteout *jobfspb.Whiteout) {
+		if whiteout.Name = []byte(name); isLive {
+			change := c.getOrCreate(path.Join(jobPath, name))
+			change.Outputs = joinWhiteouts(change.Outputs, whiteout)
+		}
+	}
+	for name, entry := range later.children.byName {
+		var own *inode
+		if current != nil && current.children.byName[name] != nil && !current.children.byName[name].isBase {
+			own = current.children.byName[name].child
+		}
+		node, entryPath := entry.child, path.Join(jobPath, name)
+		switch times := node.live.GetSavedTimes(); {
+		case entry.isBase:
+		case node.children == nil && !entry.isInput && node.hasOnlyAppends():
+			// The file is written in place, and other jobs may append to it, so it may have any later time.
+			addWhiteout(name, &jobfspb.Whiteout{OwnTimes: &jobfspb.TimeRange{First: times.GetFirst(), Last: math.MaxInt64}})
+		case node.children == nil:
+			if times != nil && (own == nil || !proto.Equal(own.live.GetSavedTimes(), times)) {
+				addWhiteout(name, &jobfspb.Whiteout{OwnTimes: times})
+			}
+		case own != nil && own.children != nil:
+			c.addOutputs(entryPath, own, node)
+		case isLive && own == nil && dirformat.IsDirectory(c[entryPath].GetInput().GetMode()):
+			c.addOutputs(entryPath, nil, node)
+		default:
+			addWhiteout(name, &jobfspb.Whiteout{Fingerprints: []uint64{anyDirectoryFingerprint}})
+		}
+	}
+	for name, whiteout := range later.children.whiteouts {
+		if whiteout.OwnTimes != nil {
+			addWhiteout(name, &jobfspb.Whiteout{OwnTimes: whiteout.OwnTimes})
+		}
+	}
+}
+
+func (n *inode) hasOnlyAppends() bool { return n.live != nil && n.live.AppendOffset != nil }
+
+// isAtInputPath reports whether l is an input of which no ancestor has been renamed.
+func (l *link) isAtInputPath() bool {
+	return l.isInput && (l.isInputOfBase() || len(l.parent.links) == 0 || l.parent.links[0].isAtInputPath())
+}
