@@ -326,6 +326,8 @@ type JobSpec struct {
 	HostTrees []string `protobuf:"bytes,861,rep,name=host_trees,json=hostTrees" json:"host_trees,omitempty"`
 	// What the submission asks to write in the roots that every job has. A successor asks for it too.
 	WrittenPaths []string `protobuf:"bytes,862,rep,name=written_paths,json=writtenPaths" json:"written_paths,omitempty"`
+	// The --output-only directories: relative to the working directory if they are in it, and otherwise absolute.
+	OutputOnlyPaths []string `protobuf:"bytes,870,rep,name=output_only_paths,json=outputOnlyPaths" json:"output_only_paths,omitempty"`
 	// Set if sbatch submitted the job.
 	Slurm *SlurmJob `protobuf:"bytes,770,opt,name=slurm" json:"slurm,omitempty"`
 	// The job does not start before this time.
@@ -643,6 +645,13 @@ func (x *JobSpec) GetHostTrees() []string {
 func (x *JobSpec) GetWrittenPaths() []string {
 	if x != nil {
 		return x.WrittenPaths
+	}
+	return nil
+}
+
+func (x *JobSpec) GetOutputOnlyPaths() []string {
+	if x != nil {
+		return x.OutputOnlyPaths
 	}
 	return nil
 }
@@ -2980,7 +2989,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\x11\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xae\x11\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -3025,7 +3034,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x1ahas_live_working_directory\x18\xdc\x06 \x01(\bR\x17hasLiveWorkingDirectory\x12\x1e\n" +
 	"\n" +
 	"host_trees\x18\xdd\x06 \x03(\tR\thostTrees\x12$\n" +
-	"\rwritten_paths\x18\xde\x06 \x03(\tR\fwrittenPaths\x12(\n" +
+	"\rwritten_paths\x18\xde\x06 \x03(\tR\fwrittenPaths\x12+\n" +
+	"\x11output_only_paths\x18\xe6\x06 \x03(\tR\x0foutputOnlyPaths\x12(\n" +
 	"\x05slurm\x18\x82\x06 \x01(\v2\x11.gang.v1.SlurmJobR\x05slurm\x12:\n" +
 	"\n" +
 	"begin_time\x18\x83\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tbeginTime\x127\n" +

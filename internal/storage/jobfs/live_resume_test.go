@@ -169,3 +169,13 @@ func TestSecondResumeRestoresWhatTheUserWroteAfterTheFirstFailure(t *testing.T) 
 	j.runAndWriteOutput(t, "true", true)
 	expectTree(t, base, map[string]string{"namelist": `644 "fixed"`})
 }
+
+func TestAppendUndoesTheModeOfARolledBackOutput(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"log": "old\n"})
+	j := startLiveJob(t, base)
+	resume := j.saveResumePoint()
+	j.runAndWriteOutput(t, "chmod 600 log; echo 1 >>created", false)
+	resume()
+	j.runAndWriteOutput(t, "echo more >>log; echo 2 >>created; chmod 600 created", true)
+	expectTree(t, base, map[string]string{"log": `644 "old\nmore\n"`, "created": `600 "2\n"`})
+}

@@ -278,7 +278,10 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 		return a.discardContents(entry)
 	}
 	if isWritten, err := a.appendEntry(entry, localPath, existing); isWritten {
-		return err
+		if err != nil {
+			return err
+		}
+		return a.setAppendedMode(entry, localPath)
 	}
 	temporaryPath, err := a.lease.newTemporaryPath(path.Dir(localPath))
 	if err != nil {

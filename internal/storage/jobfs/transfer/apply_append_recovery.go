@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -59,4 +60,18 @@ func (a *applier) hasOnlyOwnAppends(localPath string, info fs.FileInfo, appendOf
 	}
 	defer target.file.Close()
 	return info.Size() == appendOffset || info.Size() == appendOffset+record.runLength && target.hasWholeRun(record, strings.NewReader(""))
+}
+
+// setAppendedMode follows an append, which keeps the file's mode. That mode is outdated if an earlier transfer has set it.
+func (a *applier) setAppendedMode(entry *jobfspb.Entry, localPath string) error {
+	info := a.statWithoutLinks(localPath)
+	if info == nil || info.Mode().Perm() == a.getPermissions(entry.Mode).Perm() {
+		return nil
+	}
+	hasUpdatedMode := slices.ContainsFunc(a.record.updates[localPath], func(update *jobfspb.Record_Update) bool { return fs.FileMode(update.Mode).Perm() == info.Mode().Perm() })
+	if !hasUpdatedMode && (entry.ReplacedInput != nil || !a.readOrigin(localPath, info).isOutput()) {
+		return nil
+	}
+	a.unsyncedPaths[localPath] = true
+	return a.setFinalMode(localPath, a.getPermissions(entry.Mode))
 }
