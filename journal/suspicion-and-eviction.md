@@ -63,3 +63,9 @@ was placed anew. Now the standby's copy replaces the repair and is urgent, the p
 ## Still a rollback
 
 A host that falls silent between a migration's commit and its `Place` step, a window of milliseconds. The source outlives its assignment by 5 s, and its peers may still need its sockets.
+
+## A cancellation in an outage
+
+At first a cancellation ended the wait at once, since its user wants the job gone. But a canceled job keeps its files and can be resumed, so that lost up to an interval of work to an outage of seconds.
+It now waits like any job, without spare slots, and `--force` does not. The 30 s in which a coordinator must act on a stop also ran during the wait, which lost the same work at a time limit.
+A job that was waiting for slots could have waited 9 minutes. Keeping that would hold an urgent job back as long, so it gets one eviction timeout from the request.

@@ -151,9 +151,11 @@ type HostReport struct {
 	DiskRevisions *DiskRevisions `protobuf:"bytes,15,opt,name=disk_revisions,json=diskRevisions" json:"disk_revisions,omitempty"`
 	// In this session, the host has made every call of ReportRecordCopies that a directive demanded.
 	HasReportedRecords bool `protobuf:"varint,20,opt,name=has_reported_records,json=hasReportedRecords" json:"has_reported_records,omitempty"`
-	// By job ID, the version of each RecordCopy that the host has synced, or cannot sync. The first report has all,
+	// By job ID, the version of each RecordCopy that the host has synced. The first report has all,
 	// and later ones the changes. 0 stands for a deleted copy.
 	RecordVersions map[string]uint64 `protobuf:"bytes,21,rep,name=record_versions,json=recordVersions" json:"record_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Likewise, the versions that the host has tried to sync and could not.
+	FailedRecordVersions map[string]uint64 `protobuf:"bytes,22,rep,name=failed_record_versions,json=failedRecordVersions" json:"failed_record_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The manager sets it in the first report, from the agent's certificate.
 	IssueTimeNanoseconds int64 `protobuf:"varint,40,opt,name=issue_time_nanoseconds,json=issueTimeNanoseconds" json:"issue_time_nanoseconds,omitempty"`
 	// Unset means unchanged.
@@ -241,6 +243,13 @@ func (x *HostReport) GetRecordVersions() map[string]uint64 {
 	return nil
 }
 
+func (x *HostReport) GetFailedRecordVersions() map[string]uint64 {
+	if x != nil {
+		return x.FailedRecordVersions
+	}
+	return nil
+}
+
 func (x *HostReport) GetIssueTimeNanoseconds() int64 {
 	if x != nil {
 		return x.IssueTimeNanoseconds
@@ -263,7 +272,9 @@ type DiskRevisions struct {
 	// By manager name: an etcd revision that the manager has recorded on its disk.
 	ByManager map[string]uint64 `protobuf:"bytes,2,rep,name=by_manager,json=byManager" json:"by_manager,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Identifies the term of the leader that sent them to a host.
-	TermId        string `protobuf:"bytes,10,opt,name=term_id,json=termId" json:"term_id,omitempty"`
+	TermId string `protobuf:"bytes,10,opt,name=term_id,json=termId" json:"term_id,omitempty"`
+	// The highest logical time that a leader has sent, in any lineage. It orders the decisions of original and restored managers.
+	LogicalTime   uint64 `protobuf:"varint,11,opt,name=logical_time,json=logicalTime" json:"logical_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +328,13 @@ func (x *DiskRevisions) GetTermId() string {
 		return x.TermId
 	}
 	return ""
+}
+
+func (x *DiskRevisions) GetLogicalTime() uint64 {
+	if x != nil {
+		return x.LogicalTime
+	}
+	return 0
 }
 
 // RecordCopy is a job's record on a host's disk, from which restored managers recover the job.
@@ -2411,7 +2429,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_call.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xa1\x05\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xcf\x06\n" +
 	"\n" +
 	"HostReport\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12%\n" +
@@ -2421,7 +2439,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x03(\v2!.gang.v1.HostReport.ProgressEntryR\bprogress\x12=\n" +
 	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\x120\n" +
 	"\x14has_reported_records\x18\x14 \x01(\bR\x12hasReportedRecords\x12P\n" +
-	"\x0frecord_versions\x18\x15 \x03(\v2'.gang.v1.HostReport.RecordVersionsEntryR\x0erecordVersions\x124\n" +
+	"\x0frecord_versions\x18\x15 \x03(\v2'.gang.v1.HostReport.RecordVersionsEntryR\x0erecordVersions\x12c\n" +
+	"\x16failed_record_versions\x18\x16 \x03(\v2-.gang.v1.HostReport.FailedRecordVersionsEntryR\x14failedRecordVersions\x124\n" +
 	"\x16issue_time_nanoseconds\x18( \x01(\x03R\x14issueTimeNanoseconds\x12,\n" +
 	"\x06health\x18\xda\x05 \x01(\v2\x13.gang.v1.HostHealthR\x06health\x1aQ\n" +
 	"\rProgressEntry\x12\x10\n" +
@@ -2429,13 +2448,17 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.JobProgressR\x05value:\x028\x01\x1aA\n" +
 	"\x13RecordVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aG\n" +
+	"\x19FailedRecordVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe9\x01\n" +
 	"\rDiskRevisions\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12D\n" +
 	"\n" +
 	"by_manager\x18\x02 \x03(\v2%.gang.v1.DiskRevisions.ByManagerEntryR\tbyManager\x12\x17\n" +
 	"\aterm_id\x18\n" +
-	" \x01(\tR\x06termId\x1a<\n" +
+	" \x01(\tR\x06termId\x12!\n" +
+	"\flogical_time\x18\v \x01(\x04R\vlogicalTime\x1a<\n" +
 	"\x0eByManagerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc2\x01\n" +
@@ -2669,7 +2692,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -2706,158 +2729,160 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*DeliverOutputResponse)(nil),    // 32: gang.v1.DeliverOutputResponse
 	nil,                              // 33: gang.v1.HostReport.ProgressEntry
 	nil,                              // 34: gang.v1.HostReport.RecordVersionsEntry
-	nil,                              // 35: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 36: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 37: gang.v1.ReserveMigrationResponse.AddressesEntry
-	nil,                              // 38: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 39: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 40: gang.v1.HostLoad
-	(*HostHealth)(nil),               // 41: gang.v1.HostHealth
-	(*Job)(nil),                      // 42: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 43: google.protobuf.Duration
-	(*Revocation)(nil),               // 44: gang.v1.Revocation
-	(*HealthDirective)(nil),          // 45: gang.v1.HealthDirective
-	(*Generation)(nil),               // 46: gang.v1.Generation
-	(*Checkpoint)(nil),               // 47: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 48: gang.v1.JobResult
-	(*Migration)(nil),                // 49: gang.v1.Migration
-	(*Cause)(nil),                    // 50: gang.v1.Cause
-	(*JobCall)(nil),                  // 51: gang.v1.JobCall
-	(*HostAddress)(nil),              // 52: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 53: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 54: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 55: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 56: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 57: google.protobuf.Empty
-	(*MeasureLinkRequest)(nil),       // 58: gang.v1.MeasureLinkRequest
-	(*JobCallResult)(nil),            // 59: gang.v1.JobCallResult
-	(*LinkMeasurement)(nil),          // 60: gang.v1.LinkMeasurement
-	(*Holder)(nil),                   // 61: gang.v1.Holder
+	nil,                              // 35: gang.v1.HostReport.FailedRecordVersionsEntry
+	nil,                              // 36: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 37: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 38: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 39: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 40: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 41: gang.v1.HostLoad
+	(*HostHealth)(nil),               // 42: gang.v1.HostHealth
+	(*Job)(nil),                      // 43: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 44: google.protobuf.Duration
+	(*Revocation)(nil),               // 45: gang.v1.Revocation
+	(*HealthDirective)(nil),          // 46: gang.v1.HealthDirective
+	(*Generation)(nil),               // 47: gang.v1.Generation
+	(*Checkpoint)(nil),               // 48: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 49: gang.v1.JobResult
+	(*Migration)(nil),                // 50: gang.v1.Migration
+	(*Cause)(nil),                    // 51: gang.v1.Cause
+	(*JobCall)(nil),                  // 52: gang.v1.JobCall
+	(*HostAddress)(nil),              // 53: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 54: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 55: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 56: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 57: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 58: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 59: gang.v1.MeasureLinkRequest
+	(*JobCallResult)(nil),            // 60: gang.v1.JobCallResult
+	(*LinkMeasurement)(nil),          // 61: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 62: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	39, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	40, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	40, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	41, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	6,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
 	33, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
 	34, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
-	41, // 6: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
-	35, // 7: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	42, // 8: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
-	4,  // 9: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
-	42, // 10: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
-	1,  // 11: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
-	8,  // 12: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
-	3,  // 13: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	43, // 14: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
-	1,  // 15: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	44, // 16: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	43, // 17: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
-	10, // 18: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	45, // 19: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
-	46, // 20: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	9,  // 21: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	46, // 22: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	46, // 23: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	46, // 24: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
-	1,  // 25: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	12, // 26: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	43, // 27: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	43, // 28: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	43, // 29: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
-	13, // 30: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	43, // 31: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	43, // 32: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	43, // 33: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
-	1,  // 34: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	43, // 35: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	43, // 36: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	43, // 37: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	36, // 38: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 39: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	47, // 40: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 41: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	48, // 42: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 43: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	49, // 44: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	49, // 45: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	37, // 46: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
-	1,  // 47: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 48: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	50, // 49: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,  // 50: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
-	51, // 51: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
-	1,  // 52: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	48, // 53: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	46, // 54: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	52, // 55: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 56: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 57: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 58: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 59: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	46, // 60: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	53, // 61: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	38, // 62: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	46, // 63: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	42, // 64: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	42, // 65: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	46, // 66: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	15, // 67: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	42, // 68: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	42, // 69: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	54, // 70: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	52, // 71: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	52, // 72: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	52, // 73: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 74: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11, // 75: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14, // 76: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	16, // 77: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	17, // 78: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	19, // 79: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	20, // 80: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	22, // 81: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	23, // 82: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	55, // 83: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,  // 84: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	21, // 85: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
-	56, // 86: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	57, // 87: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	25, // 88: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	58, // 89: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
-	26, // 90: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	27, // 91: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	28, // 92: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	29, // 93: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	30, // 94: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	31, // 95: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	7,  // 96: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	57, // 97: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	15, // 98: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	57, // 99: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	18, // 100: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	57, // 101: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	57, // 102: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	57, // 103: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	57, // 104: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,  // 105: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	57, // 106: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	59, // 107: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
-	57, // 108: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	24, // 109: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	57, // 110: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	60, // 111: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
-	57, // 112: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	57, // 113: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	57, // 114: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	61, // 115: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	47, // 116: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	32, // 117: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	96, // [96:118] is the sub-list for method output_type
-	74, // [74:96] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	35, // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
+	42, // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
+	36, // 8: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	43, // 9: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	4,  // 10: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
+	43, // 11: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	1,  // 12: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
+	8,  // 13: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
+	3,  // 14: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
+	44, // 15: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	1,  // 16: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
+	45, // 17: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	44, // 18: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	10, // 19: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
+	46, // 20: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
+	47, // 21: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	9,  // 22: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
+	47, // 23: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	47, // 24: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	47, // 25: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	1,  // 26: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	12, // 27: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
+	44, // 28: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	44, // 29: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	44, // 30: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	13, // 31: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
+	44, // 32: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	44, // 33: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	44, // 34: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	1,  // 35: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	44, // 36: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	44, // 37: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	44, // 38: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	37, // 39: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 40: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	48, // 41: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 42: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	49, // 43: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 44: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	50, // 45: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	50, // 46: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	38, // 47: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,  // 48: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 49: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	51, // 50: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,  // 51: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
+	52, // 52: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
+	1,  // 53: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	49, // 54: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	47, // 55: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	53, // 56: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 57: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 58: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 59: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 60: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	47, // 61: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	54, // 62: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	39, // 63: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	47, // 64: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	43, // 65: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	43, // 66: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	47, // 67: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	15, // 68: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	43, // 69: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	43, // 70: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	55, // 71: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	53, // 72: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	53, // 73: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	53, // 74: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 75: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11, // 76: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14, // 77: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	16, // 78: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	17, // 79: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	19, // 80: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	20, // 81: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	22, // 82: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	23, // 83: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	56, // 84: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,  // 85: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	21, // 86: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
+	57, // 87: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	58, // 88: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	25, // 89: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	59, // 90: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	26, // 91: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	27, // 92: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	28, // 93: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	29, // 94: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	30, // 95: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	31, // 96: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	7,  // 97: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	58, // 98: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	15, // 99: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	58, // 100: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	18, // 101: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	58, // 102: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	58, // 103: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	58, // 104: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	58, // 105: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,  // 106: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	58, // 107: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	60, // 108: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
+	58, // 109: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	24, // 110: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	58, // 111: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	61, // 112: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	58, // 113: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	58, // 114: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	58, // 115: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	62, // 116: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	48, // 117: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	32, // 118: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	97, // [97:119] is the sub-list for method output_type
+	75, // [75:97] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -2878,7 +2903,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

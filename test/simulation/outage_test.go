@@ -382,17 +382,47 @@ func TestOutageAtTheEndOfAJob(t *testing.T) {
 	}
 }
 
-func TestCancellationDoesNotWait(t *testing.T) {
-	runEach(t, map[string]func(*scenario, time.Duration){"peer": outages["host"], "coordinator": outages["coordinator host"], "link": outages["link between peers"]},
-		func(t *testing.T, inject func(*scenario, time.Duration)) {
-			runOutageScenario(t, 3, maxWait, 0, func(s *scenario) {
-				inject(s, maxWait)
-				s.runFor(5 * time.Second)
-				s.job.isCanceled = true
-				s.runOnLeader(func(core *leader.Core) { _ = core.CancelJob(admin, s.job.id) })
-				s.runUntil("the job's end", time.Second, func() bool { return s.job.stored.State.IsFinal() })
-			})
+var stopOutages = map[string]func(*scenario, time.Duration){"peer": outages["host"], "coordinator": outages["coordinator host"], "link": outages["link between peers"]}
+
+func TestForcedCancellationDoesNotWait(t *testing.T) {
+	runEach(t, stopOutages, func(t *testing.T, inject func(*scenario, time.Duration)) {
+		runOutageScenario(t, 3, maxWait, 0, func(s *scenario) {
+			inject(s, maxWait)
+			s.runFor(5 * time.Second)
+			s.job.isCanceled = true
+			s.runOnLeader(func(core *leader.Core) { _ = core.KillJob(admin, s.job.id) })
+			s.runUntilEnded(time.Second)
 		})
+	})
+}
+
+func TestCancellationInAnOutageLosesNoWork(t *testing.T) {
+	const duration = maxWait - 10*time.Second
+	runEach(t, stopOutages, func(t *testing.T, inject func(*scenario, time.Duration)) {
+		for _, delay := range []time.Duration{0, 5 * time.Second} {
+			runOutageScenario(t, 3, maxWait, 0, func(s *scenario) {
+				inject(s, duration)
+				s.runFor(delay)
+				s.cancelJob()
+				s.job.resumesAfterStop = false
+				s.runUntilEnded(maxWait)
+				s.expectNoLostWork()
+				s.runFor(duration)
+				s.job.resumesAfterStop = true
+			})
+		}
+	})
+}
+
+func TestCancellationEndsWithTheWait(t *testing.T) {
+	runEach(t, stopOutages, func(t *testing.T, inject func(*scenario, time.Duration)) {
+		runOutageScenario(t, 3, maxWait, 0, func(s *scenario) {
+			inject(s, 2*maxWait)
+			s.job.isCanceled = true
+			s.runOnLeader(func(core *leader.Core) { _ = core.CancelJob(admin, s.job.id) })
+			s.runUntilEnded(maxWait + maxRestartDelay)
+		})
+	})
 }
 
 func TestRepairDoesNotWait(t *testing.T) {

@@ -140,9 +140,14 @@ func (c *Core) findReportedSilence(j *job) *silence {
 func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence) {
 	j.wait.isActive, j.wait.isStopped = true, evidence.outage != nil || c.uptime-evidence.reachedAt >= c.detector.timeouts.Failure
 	finalAt := evidence.startAt + c.detector.limits.Final
-	if j.GetStopRequest().GetState() == stateCanceled || c.hasReached(finalAt) {
+	if j.GetStopRequest().GetIsForced() || c.hasReached(finalAt) {
 		c.giveUpWait(j, evidence)
 		return
+	}
+	if j.GetStopRequest() != nil {
+		// No coordinator can act on the request during the wait.
+		j.stopRequestedAt = c.uptime
+		c.endStandby(j)
 	}
 	deadline := c.computeDeadline(j, evidence)
 	// The other jobs have nothing to lose, or do not restart.
@@ -163,7 +168,16 @@ func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence
 		}
 		return
 	}
-	c.setOutageReason(j, evidence, fmt.Sprintf("the job waits for up to %v", (min(deadline, finalAt)-evidence.startAt).Round(time.Second)))
+	c.setOutageReason(j, evidence, fmt.Sprintf("the job waits for up to %v", (min(max(deadline, j.wait.graceUntil), finalAt)-evidence.startAt).Round(time.Second)))
+}
+
+// endStandby frees the spare slots of a job that is to end. If it was waiting for such slots, its deadline may have
+// passed long ago, so its hosts get one more eviction timeout.
+func (c *Core) endStandby(j *job) {
+	if j.wait.standby.err != nil {
+		j.wait.graceUntil = c.uptime + c.detector.limits.Max
+	}
+	c.setStandby(j, standby{})
 }
 
 // isLeavingSince reports whether the job is to end or be suspended. A preemption counts if it has failed after startAt.
@@ -236,6 +250,9 @@ func (c *Core) setOutageReason(j *job, evidence *silence, prospect string) {
 	cause := evidence.outage.FormatCause()
 	if evidence.outage == nil {
 		cause = fmt.Sprintf("the leader does not hear host %s", evidence.hosts[0].name)
+	}
+	if j.GetStopRequest() != nil {
+		prospect += " to save its work before it ends; `gang cancel --force` ends it now"
 	}
 	if reason := cause + ", and " + prospect; j.wait.reason != reason {
 		j.wait.reason = reason

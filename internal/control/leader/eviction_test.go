@@ -182,3 +182,31 @@ func TestOnlyAReportFromAfterTheDeadlineEndsTheWaitForALink(t *testing.T) {
 		}
 	}
 }
+
+func TestCanceledJobFreesItsSpareSlotsAndKeepsItsOwn(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.runWithWorkAtRisk(newSpec(4))
+	h.agents[job.GetRanks()[3].GetHost()].state = agentPaused
+	h.advance(5 * time.Second)
+	small, large := h.submit(newSpec(2)), h.submit(newSpec(2))
+	h.expectJob(small, "queued", 0, "")
+	h.check(h.core.CancelJob(admin, job.GetId()))
+	h.advance(45 * time.Second)
+	h.expectJob(job, "running", 1, "gang cancel --force")
+	h.expectJob(small, "starting", 1, "")
+	h.expectJob(large, "queued", 0, "")
+	h.advance(15 * time.Second)
+	h.expectJob(job, "canceled", 1, "failed")
+}
+
+func TestCancellationAfterALongWaitForSlotsWaitsForTheEvictionTimeout(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.runWithWorkAtRisk(newSpec(6))
+	h.agents[job.GetRanks()[5].GetHost()].state = agentPaused
+	h.advance(2 * time.Minute)
+	h.check(h.core.CancelJob(admin, job.GetId()))
+	h.advance(liveness.DefaultEvictionTimeout - time.Second)
+	h.expectJob(job, "running", 1, "to save its work")
+	h.advance(2 * time.Second)
+	h.expectJob(job, "canceled", 1, "failed")
+}

@@ -554,8 +554,10 @@ type JobRecord struct {
 	RestoredVersion uint64 `protobuf:"varint,411,opt,name=restored_version,json=restoredVersion" json:"restored_version,omitempty"`
 	// The restored_incarnation at the job's newest commit, if that precedes the latest restore.
 	CommitRestoredIncarnation uint64 `protobuf:"varint,700,opt,name=commit_restored_incarnation,json=commitRestoredIncarnation" json:"commit_restored_incarnation,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The version at the job's newest commit, or at a cancellation with no restore since that commit. 0 in older records.
+	DecisionVersion uint64 `protobuf:"varint,701,opt,name=decision_version,json=decisionVersion" json:"decision_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -798,6 +800,13 @@ func (x *JobRecord) GetCommitRestoredIncarnation() uint64 {
 	return 0
 }
 
+func (x *JobRecord) GetDecisionVersion() uint64 {
+	if x != nil {
+		return x.DecisionVersion
+	}
+	return 0
+}
+
 type SurplusCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
@@ -1018,7 +1027,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x16duplicate_instance_ids\x18\x15 \x03(\tR\x14duplicateInstanceIds\x124\n" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
-	"quarantine\"\x95\v\n" +
+	"quarantine\"\xc1\v\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1052,7 +1061,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x13resumed_incarnation\x18\x92\x03 \x01(\x04R\x12resumedIncarnation\x12\x19\n" +
 	"\aversion\x18\x9a\x03 \x01(\x04R\aversion\x12*\n" +
 	"\x10restored_version\x18\x9b\x03 \x01(\x04R\x0frestoredVersion\x12?\n" +
-	"\x1bcommit_restored_incarnation\x18\xbc\x05 \x01(\x04R\x19commitRestoredIncarnation\"?\n" +
+	"\x1bcommit_restored_incarnation\x18\xbc\x05 \x01(\x04R\x19commitRestoredIncarnation\x12*\n" +
+	"\x10decision_version\x18\xbd\x05 \x01(\x04R\x0fdecisionVersion\"?\n" +
 	"\vSurplusCopy\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\"\x1c\n" +

@@ -32,8 +32,10 @@ type Record struct {
 	OwnRevision uint64 `protobuf:"varint,3,opt,name=own_revision,json=ownRevision,proto3" json:"own_revision,omitempty"`
 	// On a manager: the number of hosts in the cluster at own_revision.
 	HostCount uint32 `protobuf:"varint,4,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
-	// On a single manager: the hosts that were up in its records when it started, until one of them has reported.
-	AwaitedHosts  []string `protobuf:"bytes,5,rep,name=awaited_hosts,json=awaitedHosts,proto3" json:"awaited_hosts,omitempty"`
+	// On a manager: the hosts that were up in the records when all managers started, until more than half have reported.
+	AwaitedHosts []string `protobuf:"bytes,5,rep,name=awaited_hosts,json=awaitedHosts,proto3" json:"awaited_hosts,omitempty"`
+	// On a manager: they have, to this process or to another manager. A restart clears it.
+	IsConfirmed   bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,18 +105,26 @@ func (x *Record) GetAwaitedHosts() []string {
 	return nil
 }
 
+func (x *Record) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
 var File_internal_control_witness_witnesspb_witness_proto protoreflect.FileDescriptor
 
 const file_internal_control_witness_witnesspb_witness_proto_rawDesc = "" +
 	"\n" +
-	"0internal/control/witness/witnesspb/witness.proto\x12\x0fgang.witness.v1\x1a\x18api/gangpb/control.proto\"\xc2\x01\n" +
+	"0internal/control/witness/witnesspb/witness.proto\x12\x0fgang.witness.v1\x1a\x18api/gangpb/control.proto\"\xe5\x01\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12*\n" +
 	"\x04seen\x18\x02 \x01(\v2\x16.gang.v1.DiskRevisionsR\x04seen\x12!\n" +
 	"\fown_revision\x18\x03 \x01(\x04R\vownRevision\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x04 \x01(\rR\thostCount\x12#\n" +
-	"\rawaited_hosts\x18\x05 \x03(\tR\fawaitedHostsBAZ?github.com/gang-cluster/gang/internal/control/witness/witnesspbb\x06proto3"
+	"\rawaited_hosts\x18\x05 \x03(\tR\fawaitedHosts\x12!\n" +
+	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmedBAZ?github.com/gang-cluster/gang/internal/control/witness/witnesspbb\x06proto3"
 
 var (
 	file_internal_control_witness_witnesspb_witness_proto_rawDescOnce sync.Once
