@@ -11,16 +11,19 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
-// notifyLeader repeats call until the leader accepts or rejects it, or ctx ends.
+// notifyLeader repeats call until the leader accepts or rejects it, or ctx ends, and logs a rejection.
 func (a *agent) notifyLeader(ctx context.Context, subject string, call func() error) {
-	err := retry.Until(ctx, reconnectDelay, func() (bool, error) {
+	if err := callUntilAnswered(ctx, call); err != nil && ctx.Err() == nil {
+		a.config.Logger.Info("the leader rejected a report", "subject", subject, "error", err)
+	}
+}
+
+func callUntilAnswered(ctx context.Context, call func() error) error {
+	return retry.Until(ctx, reconnectDelay, func() (bool, error) {
 		err := call()
 		code := status.Code(err)
 		return code != codes.Unavailable && code != codes.Unknown && code != codes.Internal, err
 	})
-	if err != nil && ctx.Err() == nil {
-		a.config.Logger.Info("the leader rejected a report", "subject", subject, "error", err)
-	}
 }
 
 func (a *agent) reportBatchStart(ctx context.Context, job *gangpb.Job, pid int) {
