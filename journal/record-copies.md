@@ -45,20 +45,39 @@ could start one from the backup's checkpoint. A host gets 5 s to connect and 20 
 A restore that is undone leaves its copies on hosts that are down. Their incarnation is a Unix time, so they outranked every later commit of the original managers.
 Rejecting copies from a restore that the backup does not know would lose work when an old disk is backed up and restored. Ordering all commits by time would let a
 clock step between two leaders select a released checkpoint. So a record names the restore that its newest commit followed, and time decides only between different ones.
-That still assumes that the clocks of the old and new managers differ by less than the time between the two commits.
+That assumed that the clocks of the old and new managers differ by less than the time between the two commits, and so even a commit that descended from the backup could lose to it.
+
+The time is now logical: each leader sends its own to all hosts with the disk revisions, and advances it past what any host reports. It keeps an offset and not a maximum, so that
+it goes on running from there; a host's value is up to a second old. A record's version also never decreases, which orders a commit after its ancestors. Two histories that share no host have exchanged no message,
+so no algorithm can order them without clocks.
 
 ## A command that no host has copied
 
 `gang cancel` succeeded while the holders were paused, and a restore brought the job back as suspended. With all managers lost and no host reached, nothing remains of the command,
 so only its answer can be right. It now waits for one holder, and otherwise fails with that reason. The change stays in effect: a job whose hosts are gone must be cancelable.
-A holder that cannot write still counts as an answer, as for the release of pins.
+A holder that cannot write reports that in a field of its own. It releases the pins, because a full disk needs that, and confirms no command.
 
 ## An old disk that answers clients
 
 An earlier entry rejected refusing calls until a host connects, because that would lock the operator out. It only does if all calls are refused. Now those about jobs are,
 and those about hosts, events, tokens and backups are not. At first any host ended the wait, also one that had been down since before the disk's state.
 A single manager now waits for a host that is up in its records, and keeps that list on its disk, because it soon records those hosts as down. Waiting for all of them would be exact, but one dead
-host would then block every job after a power loss. What remains is a host that went down between the disk's state and the next change, and several managers that all have old disks.
+host would then block every job after a power loss. That left a host that went down between the disk's state and the next change, and several managers that all have old disks.
+
+Now any number of managers wait, after all have restarted, for more than half of those hosts, and for up to a second for the rest. A manager that joins confirmed ones learns that from their witness records,
+so an ordinary failover waits for nothing.
+
+| Option | Verdict |
+|---|---|
+| All hosts | Exact. But a power loss that kills one of 1,200 hosts blocks every command until the operator removes it |
+| A timeout, then any host | No protection: the host that knows better is usually just off |
+| Confirm a command only once a majority of the hosts has seen its revision | Exact together with the majority at the start. But two dead hosts of three would block the cancellation of their jobs |
+| A majority at the start | Chosen |
+
+No rule is exact and also survives a dead host. "Host 2 died in the power loss" and "host 1 stopped, the managers went on with host 2, and were then given old disks" leave the same disks and messages
+until host 2 returns. The cost of the majority: a cluster of two hosts that restarts with one needs `gang remove-host`.
+
+With several managers, the client showed the last manager's "not the leader" in place of the leader's refusal. It now prefers the leader's.
 
 ## Cost
 

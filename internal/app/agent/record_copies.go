@@ -34,15 +34,15 @@ const (
 )
 
 // recordCopies keeps a copy of the record of each job whose directory this host holds. Managers that are
-// restored from an older backup get the copies back. Only versions is safe for concurrent use.
+// restored from an older backup get the copies back. Only versions and failedVersions are safe for concurrent use.
 type recordCopies struct {
 	dataDirectory        string
 	authorityFingerprint string
 	control              gangpb.ControlClient
 	logger               *slog.Logger
 	// stored maps the job ID of each copy on disk to its version, or to 0 if the leader must replace it in any case.
-	stored   map[string]uint64
-	versions versionTable
+	stored                   map[string]uint64
+	versions, failedVersions *versionTable
 }
 
 // recordReports is the progress of one session's calls of ReportRecordCopies.
@@ -53,13 +53,17 @@ type recordReports struct {
 	isComplete atomic.Bool
 }
 
-// versionTable holds gangpb.HostReport.RecordVersions.
+// versionTable holds gangpb.HostReport.RecordVersions or FailedRecordVersions.
 type versionTable struct {
 	// changed has a buffer of one. Other hosts release no pins until the leader has a new version.
 	changed chan struct{}
 
 	mu              sync.Mutex
 	current, unsent map[string]uint64
+}
+
+func newVersionTable() *versionTable {
+	return &versionTable{changed: make(chan struct{}, 1), current: map[string]uint64{}, unsent: map[string]uint64{}}
 }
 
 func (t *versionTable) set(jobID string, version uint64) {
@@ -97,7 +101,7 @@ func (t *versionTable) takeChanges(ctx context.Context, isFirstReport bool) (cha
 func openRecordCopies(dataDirectory, authorityFingerprint string, control gangpb.ControlClient, logger *slog.Logger) *recordCopies {
 	r := &recordCopies{
 		dataDirectory: dataDirectory, authorityFingerprint: authorityFingerprint, control: control, logger: logger, stored: map[string]uint64{},
-		versions: versionTable{changed: make(chan struct{}, 1), current: map[string]uint64{}, unsent: map[string]uint64{}},
+		versions: newVersionTable(), failedVersions: newVersionTable(),
 	}
 	for _, directoryName := range []string{recordsDirectoryName, endedJobsDirectoryName} {
 		entries, err := os.ReadDir(filepath.Join(dataDirectory, directoryName))
@@ -156,6 +160,7 @@ func readMessage(path string, message proto.Message) error {
 func (r *recordCopies) update(ctx context.Context, entry *gangpb.Retention) (err error) {
 	switch version, isStored := r.stored[entry.JobId]; {
 	case entry.Remove || entry.DeletesRecord:
+		r.failedVersions.set(entry.JobId, 0)
 		if r.versions.set(entry.JobId, 0); isStored {
 			if err = errors.Join(r.removeFile(recordsDirectoryName, entry.JobId), r.removeFile(endedJobsDirectoryName, entry.JobId)); err == nil {
 				delete(r.stored, entry.JobId)
@@ -164,8 +169,7 @@ func (r *recordCopies) update(ctx context.Context, entry *gangpb.Retention) (err
 	case entry.RecordVersion != 0 && entry.RecordVersion != version:
 		err = r.fetch(ctx, entry.JobId)
 		if err != nil && !slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, status.Code(err)) {
-			// A full disk needs the release that the leader would withhold.
-			r.versions.set(entry.JobId, entry.RecordVersion)
+			r.failedVersions.set(entry.JobId, entry.RecordVersion)
 		}
 	}
 	if err != nil {

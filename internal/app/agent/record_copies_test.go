@@ -83,10 +83,16 @@ func TestRecordCopyOfAnEarlierReleaseIsReported(t *testing.T) {
 	h.expectReportedCopy(session, &gangpb.RecordCopy{JobId: "job", EndedJob: ended})
 }
 
-func TestHostThatCannotWriteARecordCopyDelaysNoRelease(t *testing.T) {
+func TestHostThatCannotWriteARecordCopyReportsTheFailure(t *testing.T) {
 	h := newTestHost(t)
 	h.requireSuccess(os.WriteFile(filepath.Join(h.config.DataDirectory, recordsDirectoryName), nil, 0o600))
 	h.startAgent()
 	session, _ := h.acceptSession()
-	h.storeRecordCopy(session, 7)
+	h.leader.fetchedCopies <- &gangpb.RecordCopy{JobId: "job", Version: 7}
+	h.exchangeUntil(session, newRetentionDirective(&gangpb.Retention{JobId: "job", RecordVersion: 7}), func(report *gangpb.HostReport) bool {
+		if version := report.RecordVersions["job"]; version != 0 {
+			h.Fatalf("the host reports version %d as synced, expected none", version)
+		}
+		return report.FailedRecordVersions["job"] == 7
+	})
 }

@@ -121,6 +121,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, records *record
 		}
 		report := &gangpb.HostReport{Load: proto.CloneOf(load), Progress: a.coordinators.getProgress(), HasReportedRecords: records.isComplete.Load()}
 		report.RecordVersions = a.retention.records.versions.takeChanges(ctx, isFirst)
+		report.FailedRecordVersions = a.retention.records.failedVersions.takeChanges(ctx, isFirst)
 		report.Health = a.buildHealthReport()
 		for _, id := range a.batch.ListSavingJobs() {
 			report.Progress[id] = &gangpb.JobProgress{IsEnding: true}
@@ -146,6 +147,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, records *record
 		case <-ctx.Done():
 			return
 		case <-a.retention.records.versions.changed:
+		case <-a.retention.records.failedVersions.changed:
 		case <-a.health.changed:
 		case <-cadence.After(heartbeatInterval):
 		}

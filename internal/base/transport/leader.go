@@ -21,6 +21,9 @@ const (
 	maxRedirectionTime = time.Second
 )
 
+// ErrNotLeader is a follower's answer.
+var ErrNotLeader = status.Error(codes.Unavailable, "this manager is not the leader")
+
 // LeaderConn is a gRPC connection to whichever manager leads. A unary call is repeated on the
 // next manager after UNAVAILABLE, so it must be idempotent. A stream is not repeated, but after
 // it fails with UNAVAILABLE the next call goes to another manager.
@@ -113,7 +116,9 @@ func (c *LeaderConn) Close() error {
 
 func (c *LeaderConn) repeatCall(ctx context.Context, call func(index int) (wasConnected bool, err error)) error {
 	var firstFailure time.Time
+	// lastFailure is that of the newest round, and the leader's own if it has answered.
 	var lastFailure error
+	hasLeaderAnswered := false
 	delay := minRetryDelay
 	for attempt := 1; ; attempt++ {
 		index := int(c.current.Load())
@@ -126,15 +131,18 @@ func (c *LeaderConn) repeatCall(ctx context.Context, call func(index int) (wasCo
 			return err
 		}
 		c.skipManager(index)
+		if !hasLeaderAnswered {
+			lastFailure, hasLeaderAnswered = err, wasConnected && !errors.Is(err, ErrNotLeader)
+		}
 		// A follower answers at once, so a manager that held the call for longer was the leader.
-		if lastFailure = err; attempt == 1 || wasConnected && time.Since(startTime) > maxRedirectionTime {
+		if attempt == 1 || wasConnected && time.Since(startTime) > maxRedirectionTime {
 			firstFailure = time.Now()
 		}
 		if attempt%len(c.managers) != 0 {
 			continue
 		}
-		if c.retryTimeout > 0 && time.Since(firstFailure) > c.retryTimeout {
-			return err
+		if hasLeaderAnswered = false; c.retryTimeout > 0 && time.Since(firstFailure) > c.retryTimeout {
+			return lastFailure
 		}
 		select {
 		case <-ctx.Done():

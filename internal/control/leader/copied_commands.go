@@ -9,7 +9,8 @@ type RecordCopyState int
 const (
 	RecordCopied RecordCopyState = iota
 	RecordCopyPending
-	RecordHoldersDown
+	// RecordCopyFailed means that each holder is down or cannot write.
+	RecordCopyFailed
 )
 
 // GetRecordCopyState reports whether a holder has synced the job's record with at least version.
@@ -21,8 +22,11 @@ func (c *Core) GetRecordCopyState(jobID string, version uint64) RecordCopyState 
 	switch {
 	case len(holders) == 0 || slices.ContainsFunc(holders, func(name string) bool { return c.hostsByName[name].recordVersions[jobID] >= version }):
 		return RecordCopied
-	case slices.ContainsFunc(holders, func(name string) bool { return !c.hostsByName[name].isDown() }):
+	case slices.ContainsFunc(holders, func(name string) bool {
+		h := c.hostsByName[name]
+		return !h.isDown() && h.failedRecordVersions[jobID] < version
+	}):
 		return RecordCopyPending
 	}
-	return RecordHoldersDown
+	return RecordCopyFailed
 }

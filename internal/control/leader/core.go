@@ -183,7 +183,10 @@ func (c *Core) connectComponents() {
 
 // Tick sets the time of the inputs that follow.
 func (c *Core) Tick(now time.Time) {
+	logicalTime := c.GetLogicalTime()
 	c.now, c.uptime = now, c.clock.Advance(now)
+	// The wall clock may have been set back.
+	c.observeLogicalTime(logicalTime)
 }
 
 // Flush makes the decisions that follow from the inputs so far, and hands over all effects.

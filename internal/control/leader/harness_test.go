@@ -51,6 +51,7 @@ type agent struct {
 	records         map[string]*statepb.JobRecord
 	syncedDirective *gangpb.HostDirective
 	isDiskStalled   bool
+	logicalTime     uint64
 }
 
 // harness drives a Core with modelled agents and storage, and checks the invariants on what is
@@ -175,11 +176,11 @@ func (h *harness) report(name string) {
 	switch a := h.agents[name]; {
 	case a.state != agentRunning:
 	case a.session == 0:
-		a.session, err = h.core.Connect(name, &gangpb.HostReport{Description: a.description, Load: a.load, StoredJobs: a.storedJobs})
+		a.session, err = h.core.Connect(name, &gangpb.HostReport{Description: a.description, Load: a.load, StoredJobs: a.storedJobs, DiskRevisions: &gangpb.DiskRevisions{LogicalTime: a.logicalTime}})
 		a.reportTime = h.now
 	case h.now.Sub(a.reportTime) >= 500*time.Millisecond:
 		err = h.core.Report(name, a.session, &gangpb.HostReport{Load: a.load, StoredJobs: a.storedJobs, HasReportedRecords: true})
-		a.reportTime = h.now
+		a.reportTime, a.logicalTime = h.now, max(a.logicalTime, h.core.GetLogicalTime())
 	}
 	h.check(err)
 }

@@ -35,8 +35,8 @@ type host struct {
 	unreportedJobs []string
 	// hasReportedRecords is that of the newest gangpb.HostReport.
 	hasReportedRecords bool
-	// recordVersions is the sum of the session's gangpb.HostReport.RecordVersions.
-	recordVersions map[string]uint64
+	// recordVersions and failedRecordVersions are the sums of those fields of the session's reports.
+	recordVersions, failedRecordVersions map[string]uint64
 	// duplicateProbe is the outstanding ping that follows another agent's attempt to connect as this host.
 	duplicateProbe CallID
 	// connectedAt is the uptime at which the newest session began.

@@ -45,9 +45,9 @@ func getNewestGeneration(record *gangpb.Job) *gangpb.Generation {
 	return slices.MaxFunc([]*gangpb.Generation{record.GetCheckpoint().GetGeneration(), record.GetRetainedCheckpoint().GetGeneration()}, (*gangpb.Generation).Compare)
 }
 
-// getValueAfter returns the Unix time in nanoseconds, or previous + 1 if that is higher.
+// getValueAfter returns the logical time, or previous + 1 if that is higher.
 func (c *Core) getValueAfter(previous uint64) uint64 {
-	return max(previous+1, uint64(c.now.UnixNano()))
+	return max(previous+1, c.GetLogicalTime())
 }
 
 // hasNewCheckpoints reports whether the working copy has other checkpoints than the saved record.
@@ -63,6 +63,11 @@ func (c *Core) advanceRecordVersion(j *job) {
 	// A restore discards the placement, to which the other changes of a placed job belong.
 	if isCommit || !j.isPlaced() || j.record.GetSignalSequence() != j.saved.GetSignalSequence() || !proto.Equal(j.GetSpec(), saved.GetSpec()) {
 		j.record.Version = c.getValueAfter(j.record.GetVersion())
+	}
+	// A cancellation after a later restore decides nothing, because its user may not have seen the newest commit.
+	isCancellation := j.GetState() == stateCanceled && saved.GetState() != stateCanceled && !hasLaterRestore(j.record)
+	if isCancellation || getNewestGeneration(j.Job).Compare(getNewestGeneration(saved)) > 0 {
+		j.record.DecisionVersion = j.record.GetVersion()
 	}
 	if j.record.GetRestoredIncarnation() > 0 && j.GetState() != saved.GetState() {
 		// No state from before the restore overrides a resumption or cancellation.
@@ -94,7 +99,7 @@ func (c *Core) closeReleaseGate(j *job) {
 func (c *Core) isReleaseGateOpen(j *job) bool {
 	return c.uptime-j.release.closedAt >= RecordCopyTimeout || !slices.ContainsFunc(listRecordHolders(j.saved.GetJob()), func(name string) bool {
 		h := c.hostsByName[name]
-		return !h.isAbsent() && h.recordVersions[j.GetId()] < j.release.version
+		return !h.isAbsent() && max(h.recordVersions[j.GetId()], h.failedRecordVersions[j.GetId()]) < j.release.version
 	})
 }
 
@@ -144,9 +149,15 @@ func (c *Core) applyRecordReport(h *host, report *gangpb.HostReport) {
 		c.requestReconcile()
 	}
 	h.hasReportedRecords = report.GetHasReportedRecords()
-	for id, version := range report.GetRecordVersions() {
-		if h.recordVersions[id] = version; version == 0 {
-			delete(h.recordVersions, id)
+	c.applyVersionChanges(h.recordVersions, report.GetRecordVersions())
+	// A full disk needs the release that the gate would withhold.
+	c.applyVersionChanges(h.failedRecordVersions, report.GetFailedRecordVersions())
+}
+
+func (c *Core) applyVersionChanges(versions, changes map[string]uint64) {
+	for id, version := range changes {
+		if versions[id] = version; version == 0 {
+			delete(versions, id)
 		}
 		if j := c.jobsByID[id]; j != nil {
 			c.openReleaseGate(j)

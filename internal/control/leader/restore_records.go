@@ -76,7 +76,7 @@ func compareCommits(first, second *statepb.JobRecord) int {
 	if getCommitRestoredIncarnation(first) == getCommitRestoredIncarnation(second) {
 		return order
 	}
-	return cmp.Or(getDecisionTime(first).Compare(getDecisionTime(second)), order)
+	return cmp.Or(cmp.Compare(getDecisionVersion(first), getDecisionVersion(second)), order)
 }
 
 // getCommitRestoredIncarnation identifies the restore after which the job's newest commit was made. It is 0 without one.
@@ -87,16 +87,22 @@ func getCommitRestoredIncarnation(record *statepb.JobRecord) uint64 {
 	return record.GetCommitRestoredIncarnation()
 }
 
-// getDecisionTime returns the time of the job's newest commit, or of a cancellation. One after a later restore
-// does not count, because its user may not have seen the newest commit.
-func getDecisionTime(record *statepb.JobRecord) time.Time {
+// hasLaterRestore reports whether the managers were restored after the job's newest commit.
+func hasLaterRestore(record *statepb.JobRecord) bool {
+	return record.GetRestoredIncarnation() > getCommitRestoredIncarnation(record)
+}
+
+// getDecisionVersion derives statepb.JobRecord.DecisionVersion from the times in a record that has none.
+func getDecisionVersion(record *statepb.JobRecord) uint64 {
+	if record.GetDecisionVersion() > 0 {
+		return record.GetDecisionVersion()
+	}
 	job := record.GetJob()
 	times := []time.Time{job.GetCheckpoint().GetCommitTime().AsTime(), job.GetRetainedCheckpoint().GetCommitTime().AsTime()}
-	hasLaterRestore := record.GetRestoredIncarnation() > getCommitRestoredIncarnation(record)
-	if end := job.GetEndTime().AsTime(); job.GetState() == stateCanceled && (!hasLaterRestore || uint64(end.Unix()) < record.GetRestoredIncarnation()) {
+	if end := job.GetEndTime().AsTime(); job.GetState() == stateCanceled && (!hasLaterRestore(record) || uint64(end.Unix()) < record.GetRestoredIncarnation()) {
 		times = append(times, end)
 	}
-	return slices.MaxFunc(times, time.Time.Compare)
+	return uint64(slices.MaxFunc(times, time.Time.Compare).UnixNano())
 }
 
 // getLastPlacedIncarnation returns 0 unless the job has been placed since the restore.

@@ -240,7 +240,7 @@ func TestCommitsOfAnUndoneRestoreLoseToLaterOnes(t *testing.T) {
 			h.check(h.reportStarted(h.getJob(job.GetId())))
 			resumed := h.commit(h.getJob(job.GetId()))
 			if h.advance(time.Second); isUndone {
-				original.Job.Checkpoint.CommitTime = timestamppb.New(h.now)
+				original.DecisionVersion = uint64(h.now.UnixNano())
 			} else {
 				expected = resumed
 			}
@@ -262,5 +262,70 @@ func TestRecordCountsAsCopiedOnceOneHolderHasIt(t *testing.T) {
 	h.syncRecordCopies(listDirectoryHolders(job)[1])
 	if after := h.core.GetRecordCopyState(job.GetId(), record.GetVersion()); before != leader.RecordCopyPending || after != leader.RecordCopied {
 		t.Fatalf("the states before and after the copy are %d and %d, expected %d and %d", before, after, leader.RecordCopyPending, leader.RecordCopied)
+	}
+}
+
+func TestHolderThatCannotWriteConfirmsNoRecordAndDelaysNoRelease(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.run(newSpec(1))
+	h.storeOnAllHosts(job)
+	job = h.commit(job)
+	record, err := h.core.GetRecord(job.GetId())
+	h.check(err)
+	for index, expected := range []leader.RecordCopyState{leader.RecordCopyPending, leader.RecordCopyFailed} {
+		name := listDirectoryHolders(job)[index]
+		h.check(h.core.Report(name, h.agents[name].session, &gangpb.HostReport{FailedRecordVersions: map[string]uint64{job.GetId(): record.GetVersion()}}))
+		if actual := h.core.GetRecordCopyState(job.GetId(), record.GetVersion()); actual != expected {
+			t.Fatalf("the state after %d failed copies is %d, expected %d", index+1, actual, expected)
+		}
+	}
+	if h.flush(); h.countReleasingHosts(job) != len(h.names) {
+		t.Fatalf("%d hosts release pins, expected %d", h.countReleasingHosts(job), len(h.names))
+	}
+}
+
+// commitAfterRestore returns the job after a commit under restored managers whose clock is shifted by clockShift.
+func (h *harness) commitAfterRestore(job *gangpb.Job, backup *statepb.Backup, clockShift time.Duration) *gangpb.Job {
+	h.shiftClock(clockShift)
+	h.restoreManagers(backup)
+	h.check(h.core.ResumeJob(admin, job.GetId()))
+	h.advance(time.Second)
+	h.check(h.reportStarted(h.getJob(job.GetId())))
+	return h.commit(h.getJob(job.GetId()))
+}
+
+// shiftClock starts a leader with another clock.
+func (h *harness) shiftClock(shift time.Duration) {
+	h.now = h.now.Add(shift)
+	h.failOver()
+	h.advance(time.Second)
+}
+
+func TestOrderOfCommitsAcrossRestoresIgnoresClocks(t *testing.T) {
+	for _, clockShift := range []time.Duration{-30 * time.Minute, 30 * time.Minute} {
+		for _, isUndone := range []bool{false, true} {
+			h := newHarness(t, 3)
+			job := h.run(newSpec(1))
+			backup := h.takeBackup()
+			expected := h.commitAfterRestore(job, backup, clockShift)
+			h.advance(time.Second)
+			copies := map[string][]*statepb.JobRecord{"restored": h.core.ExportRecords().GetJobs()}
+			if isUndone {
+				h.stored = newStorage()
+				for _, record := range backup.GetRecords().GetHosts() {
+					h.store([]*statepb.Change{{Host: record}})
+				}
+				h.store([]*statepb.Change{{Job: backup.GetRecords().GetJobs()[0]}})
+				h.shiftClock(-clockShift)
+				expected = h.commit(job)
+				copies["original"] = h.core.ExportRecords().GetJobs()
+			}
+			for _, order := range [][]string{{"original", "restored"}, {"restored", "original"}} {
+				h.advance(10 * time.Second)
+				h.restoreManagers(backup)
+				h.reportRecords(copies, order...)
+				h.expectCheckpoint(expected, "suspended")
+			}
+		}
 	}
 }

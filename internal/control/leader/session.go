@@ -51,7 +51,8 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 		c.applyDescription(h, description)
 	}
 	c.lastSession++
-	h.recordVersions, h.connectedAt = map[string]uint64{}, c.uptime
+	h.recordVersions, h.failedRecordVersions, h.connectedAt = map[string]uint64{}, map[string]uint64{}, c.uptime
+	c.observeLogicalTime(report.GetDiskRevisions().GetLogicalTime())
 	h.session, h.issueTimeNanoseconds = c.lastSession, report.GetIssueTimeNanoseconds()
 	c.staleHosts[name] = true
 	c.requestReconcile()

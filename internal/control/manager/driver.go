@@ -50,8 +50,9 @@ type driver struct {
 	sessions     sessionTable
 	changes      notifier
 	recordsCheck *recordsCheck
-	// isAwaitingRecords is leader.Core.IsAwaitingRecords as of the newest batch.
-	isAwaitingRecords atomic.Bool
+	// These are the results of the core's methods as of the newest batch.
+	isAwaitingRecords, isStarting atomic.Bool
+	logicalTime                   atomic.Uint64
 
 	// These belong to the goroutine that calls run.
 	core        *leader.Core
@@ -71,8 +72,14 @@ func newDriver(core *leader.Core, term term, agents *transport.Pool, logger *slo
 		core:        core,
 		cancelCalls: map[leader.CallID]func(){},
 	}
-	d.isAwaitingRecords.Store(core.IsAwaitingRecords())
+	d.publishCoreState()
 	return d
+}
+
+func (d *driver) publishCoreState() {
+	d.isAwaitingRecords.Store(d.core.IsAwaitingRecords())
+	d.isStarting.Store(d.core.IsStarting())
+	d.logicalTime.Store(d.core.GetLogicalTime())
 }
 
 // run returns the reason for which the term ended.
@@ -107,7 +114,7 @@ func (d *driver) processBatch(batch []input) error {
 		hasReply = hasReply || in.reply != nil
 	}
 	effects := d.core.Flush()
-	d.isAwaitingRecords.Store(d.core.IsAwaitingRecords())
+	d.publishCoreState()
 	if !hasReply && effects.IsEmpty() {
 		return nil
 	}

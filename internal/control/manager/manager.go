@@ -53,7 +53,7 @@ const (
 	flowControlWindowBytes = 1 << 20
 )
 
-var errNotLeader = status.Error(codes.Unavailable, "this manager is not the leader")
+var errNotLeader = transport.ErrNotLeader
 
 // operatorMethods are the methods of gangpb.Cluster that an operator needs while no host is up.
 var operatorMethods = []string{
@@ -183,6 +183,7 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	if err != nil {
 		return err
 	}
+	isFirstTerm := !m.witness.GetRecord().GetIsConfirmed()
 	if err := m.awaitRecordedHosts(snapshot); err != nil {
 		return err
 	}
@@ -193,7 +194,7 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	leaderConfig.OutboundNetworks = m.config.OutboundNetworks
 	leaderConfig.AuthorityFingerprint = m.config.Credentials.GetAuthorityFingerprint()
 	d := newDriver(leader.New(leaderConfig, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
-	d.recordsCheck = &recordsCheck{term: term, termID: cryptorand.Text()}
+	d.recordsCheck = &recordsCheck{term: term, termID: cryptorand.Text(), isFirstTerm: isFirstTerm}
 	d.onEvent, d.onRevocation = m.metrics.ObserveEvent, m.config.Credentials.Revoke
 	m.config.Credentials.Revoke(snapshot.GetRevocations()...)
 	m.driver.Store(d)
@@ -243,15 +244,21 @@ func (m *manager) checkDisk(ctx context.Context, d *driver) (err error) {
 // checkWitnesses refuses a client's call about jobs until hosts have had the chance to prove the records outdated.
 func (m *manager) checkWitnesses(ctx context.Context, d *driver, caller pki.Identity) error {
 	method, _ := grpc.Method(ctx)
-	switch {
-	case caller.Role == pki.RoleAgent || !strings.HasPrefix(method, "/"+gangpb.Cluster_ServiceDesc.ServiceName+"/") || slices.Contains(operatorMethods, method):
+	if caller.Role == pki.RoleAgent || !strings.HasPrefix(method, "/"+gangpb.Cluster_ServiceDesc.ServiceName+"/") || slices.Contains(operatorMethods, method) {
 		return nil
-	case m.witness.AwaitsFirstHost():
-		return m.checkAwaitedHosts(ctx, d)
+	}
+	if m.witness.AwaitsHosts() {
+		if err := m.checkAwaitedHosts(ctx, d); err != nil {
+			return err
+		}
+	}
+	switch {
+	case d.recordsCheck.isFirstTerm && d.isStarting.Load():
+		return status.Error(codes.Unavailable, "the managers have just started, and hosts are still connecting")
 	case d.isAwaitingRecords.Load():
 		return status.Error(codes.Unavailable, "the managers were restored, and hosts are returning newer job records")
 	}
-	return nil
+	return d.recordsCheck.observeReports(m.witness)
 }
 
 // callCore answers a call with one input to the core.

@@ -2,6 +2,7 @@ package manager_test
 
 import (
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
 )
 
 // getSeenRevision returns the revision of the manager's disk that every host has heard of.
@@ -108,4 +110,55 @@ func TestSingleManagerWithOldDiskOnlyExportsRecords(t *testing.T) {
 	c.startManagers(process)
 	c.saveCheckpoint(job.GetId(), checkpointID+1)
 	c.waitForIncarnation(job.GetId(), 1)
+}
+
+func TestOldDisksAnswerNoClientBeforeAMajorityOfTheHostsHasReported(t *testing.T) {
+	for _, managerCount := range []int{1, 3} {
+		t.Run(strconv.Itoa(managerCount), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, managerCount)
+			c.startHosts(3)
+			job := c.runJob(2)
+			c.saveWitnessedCheckpoints(job.GetId(), c.managers[0])
+			pauseAgents := func(isPaused bool, names ...string) {
+				for _, name := range names {
+					c.getAgent(name).isPaused.Store(isPaused)
+				}
+			}
+			var putOldDisksBack []func()
+			for _, process := range c.managers {
+				process.kill()
+			}
+			for _, process := range c.managers {
+				putOldDisksBack = append(putOldDisksBack, process.copyDisk())
+			}
+			c.startManagers(c.managers...)
+			c.saveWitnessedCheckpoints(job.GetId(), c.managers[0])
+			for _, process := range c.managers {
+				process.kill()
+			}
+			pauseAgents(true, "host-0", "host-1")
+			// Like a host that stopped at the state of the old disks, it knows no later revision.
+			c.getAgent("host-2").crash()
+			c.startAgent("host-2", "store-of-host-2")
+			for _, putBack := range putOldDisksBack {
+				putBack()
+			}
+			c.startManagers(c.managers...)
+			conn := c.dial(pki.RoleAdmin, "admin")
+			conn.SetRetryTimeout(100 * time.Millisecond)
+			waitForRefusal := func(text string) {
+				c.waitUntil("the refusal "+text, func() bool {
+					_, err := gangpb.NewClusterClient(conn).GetJob(c.ctx, &gangpb.JobRequest{Job: job.GetId()})
+					if err == nil {
+						t.Fatalf("GetJob succeeded, expected the refusal %q", text)
+					}
+					return strings.Contains(err.Error(), text)
+				})
+			}
+			waitForRefusal("start 1 more of the agents")
+			pauseAgents(false, "host-0")
+			waitForRefusal("older than its last run")
+		})
+	}
 }

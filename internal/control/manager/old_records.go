@@ -3,6 +3,8 @@ package manager
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -11,6 +13,7 @@ import (
 	"github.com/gang-cluster/gang/internal/control/leader"
 	"github.com/gang-cluster/gang/internal/control/state"
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
+	"github.com/gang-cluster/gang/internal/control/witness"
 )
 
 // recordsCheck finds out whether a term began with records that lack earlier commits. Unlike the check of a
@@ -19,6 +22,10 @@ type recordsCheck struct {
 	term *state.Term
 	// termID is random, and marks the revisions that hosts have learned in this term.
 	termID string
+	// isFirstTerm is set if no term has been confirmed by hosts since all managers started.
+	isFirstTerm bool
+	// hasCheckedReports is set once observeReports has succeeded.
+	hasCheckedReports atomic.Bool
 }
 
 // observeHost marks the records as outdated if host knows a revision that the term did not begin with.
@@ -35,40 +42,56 @@ func (c *recordsCheck) observeHost(host string, revisions *gangpb.DiskRevisions)
 	return nil
 }
 
-// awaitRecordedHosts begins a term of a single manager, whose disk only hosts can confirm.
-func (m *manager) awaitRecordedHosts(snapshot *statepb.Snapshot) error {
-	if len(m.config.Peers) > 1 || len(m.config.EtcdEndpoints) > 0 {
+// observeReports precedes the term's first answer to a client. The reports that ended the wait for hosts may have
+// arrived before the term, or may still be on their way to observeHost.
+func (c *recordsCheck) observeReports(diskWitness *witness.Manager) error {
+	if c.hasCheckedReports.Load() {
 		return nil
 	}
+	for host, revisions := range diskWitness.GetReports() {
+		if c.observeHost(host, revisions) != nil {
+			return errNotLeader
+		}
+	}
+	c.hasCheckedReports.Store(true)
+	return nil
+}
+
+// awaitRecordedHosts begins a term. Only hosts can tell whether all managers have old disks.
+func (m *manager) awaitRecordedHosts(snapshot *statepb.Snapshot) error {
+	if len(m.config.EtcdEndpoints) > 0 {
+		return nil
+	}
+	// A host that is down in the records knows no later ones, unless it has returned since. If all are down, some must have.
+	isAnyUp := slices.ContainsFunc(snapshot.GetHosts(), func(host *statepb.HostRecord) bool { return !host.GetDown() })
 	var names []string
 	for _, host := range snapshot.GetHosts() {
-		if !host.GetDown() {
+		if !host.GetDown() || !isAnyUp {
 			names = append(names, host.GetDescription().GetName())
 		}
 	}
 	return m.witness.AwaitHosts(names)
 }
 
-// checkAwaitedHosts refuses a call while witness.Manager.AwaitsFirstHost, unless the awaited hosts have been removed.
+// checkAwaitedHosts refuses a call while witness.Manager.AwaitsHosts, unless enough of the awaited hosts have been removed.
 func (m *manager) checkAwaitedHosts(ctx context.Context, d *driver) error {
-	var removed []string
+	removed, _ := m.witness.ListAwaitedHosts()
 	err := d.execute(ctx, func(core *leader.Core) error {
-		for _, name := range m.witness.ListAwaitedHosts() {
-			if _, err := core.GetHost(name); err != nil {
-				removed = append(removed, name)
-			}
-		}
+		removed = slices.DeleteFunc(removed, func(name string) bool {
+			_, err := core.GetHost(name)
+			return err == nil
+		})
 		return nil
 	})
 	if err == nil {
 		err = m.witness.ForgetHosts(removed)
 	}
-	if err != nil || !m.witness.AwaitsFirstHost() {
+	if err != nil || !m.witness.AwaitsHosts() {
 		return err
 	}
 	remedy := "start an agent"
-	if names := m.witness.ListAwaitedHosts(); len(names) > 0 {
-		remedy = fmt.Sprintf("start one of the %d agents that were up before, such as %s, or remove those hosts", len(names), names[0])
+	if absent, missingCount := m.witness.ListAwaitedHosts(); missingCount > 0 {
+		remedy = fmt.Sprintf("start %d more of the agents that were up before, or remove the hosts that are gone; %d are absent, such as %s", missingCount, len(absent), absent[0])
 	}
-	return status.Errorf(codes.Unavailable, "no host has connected since the manager started that knows whether its job records are current; %s", remedy)
+	return status.Errorf(codes.Unavailable, "too few hosts have connected since the managers started to tell whether their job records are current; %s", remedy)
 }

@@ -142,7 +142,7 @@ func (d *driver) sendDirectives(ctx context.Context, stream gangpb.Control_Conne
 			directive = &gangpb.HostDirective{Unchanged: true}
 			if record := diskWitness.GetRecord(); record != sentRecord && record.GetSeen() != nil {
 				directive.DiskRevisions, sentRecord = proto.CloneOf(record.GetSeen()), record
-				directive.DiskRevisions.TermId = d.recordsCheck.termID
+				directive.DiskRevisions.TermId, directive.DiskRevisions.LogicalTime = d.recordsCheck.termID, d.logicalTime.Load()
 			}
 		case <-d.ctx.Done():
 			return errNotLeader

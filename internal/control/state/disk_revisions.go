@@ -63,7 +63,7 @@ func (e *embedded) recordRevisions(ctx context.Context) error {
 	}
 	// A single manager runs before its disk is judged. Its own writes must not raise the revision of an
 	// old disk to that which the hosts remember.
-	if e.config.Witness.AwaitsFirstHost() {
+	if e.config.Witness.AwaitsHosts() {
 		return nil
 	}
 	// A single manager has no peer to catch up from, so its old disk stays old.

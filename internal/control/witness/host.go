@@ -41,10 +41,11 @@ func (h *Host) Observe(revisions *gangpb.DiskRevisions) {
 	if revisions == nil {
 		return
 	}
-	if seen := h.seen.Load(); seen.GetLineage() == revisions.GetLineage() {
-		revisions = mergeRevisions(seen, revisions)
+	seen := h.seen.Load()
+	if seen.GetLineage() != revisions.GetLineage() {
+		seen = &gangpb.DiskRevisions{LogicalTime: seen.GetLogicalTime()}
 	}
-	h.seen.Store(revisions)
+	h.seen.Store(mergeRevisions(seen, revisions))
 	select {
 	case h.changed <- struct{}{}:
 	default:

@@ -3,6 +3,7 @@ package witness
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,10 +32,12 @@ type Manager struct {
 	hosts map[string]bool
 	// highestReported is the highest revision of this manager in their reports.
 	highestReported uint64
-	// hasReported holds the names of all hosts that have reported.
-	hasReported map[string]bool
+	// reports holds the newest report of each host, which may be nil.
+	reports map[string]*gangpb.DiskRevisions
 	// knewHosts says that the disk knew hosts when it was opened.
 	knewHosts bool
+	// hasLed is set by AwaitHosts.
+	hasLed atomic.Bool
 }
 
 // OpenManager reads the record at path for the manager with this name.
@@ -43,7 +46,8 @@ func OpenManager(path, name string) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Manager{path: path, name: name, hosts: map[string]bool{}, hasReported: map[string]bool{}, knewHosts: record.GetHostCount() > 0}
+	record.IsConfirmed = false
+	m := &Manager{path: path, name: name, hosts: map[string]bool{}, reports: map[string]*gangpb.DiskRevisions{}, knewHosts: record.GetHostCount() > 0}
 	m.record.Store(record)
 	return m, nil
 }
@@ -56,11 +60,18 @@ func (m *Manager) GetRecord() *witnesspb.Record { return m.record.Load() }
 func (m *Manager) ObserveHost(host string, revisions *gangpb.DiskRevisions) {
 	m.hostsMu.Lock()
 	defer m.hostsMu.Unlock()
-	m.hasReported[host] = true
+	m.reports[host] = revisions
 	if revisions != nil && revisions.GetLineage() == m.GetRecord().GetSeen().GetLineage() {
 		m.hosts[host] = true
 		m.highestReported = max(m.highestReported, revisions.GetByManager()[m.name])
 	}
+}
+
+// GetReports returns what each host has last given to ObserveHost.
+func (m *Manager) GetReports() map[string]*gangpb.DiskRevisions {
+	m.hostsMu.Lock()
+	defer m.hostsMu.Unlock()
+	return maps.Clone(m.reports)
 }
 
 // ObservePeers takes the records of other managers.
@@ -70,6 +81,10 @@ func (m *Manager) ObservePeers(peers []*witnesspb.Record) error {
 			// An empty disk inherits the lineage of the others.
 			if lineage := record.GetSeen().GetLineage(); lineage == "" || lineage == peer.GetSeen().GetLineage() {
 				record.Seen = mergeRevisions(record.GetSeen(), peer.GetSeen())
+				record.IsConfirmed = record.GetIsConfirmed() || peer.GetIsConfirmed()
+				if len(record.GetAwaitedHosts()) == 0 {
+					record.AwaitedHosts = peer.GetAwaitedHosts()
+				}
 			}
 		}
 	})
@@ -81,7 +96,9 @@ func (m *Manager) Advance(lineage string, revision uint64, hostCount uint32) err
 		if record.GetSeen().GetLineage() != lineage {
 			record.Seen, record.OwnRevision = nil, 0
 		}
-		record.AwaitedHosts = m.ListAwaitedHosts()
+		if record.GetIsConfirmed() || m.hasLed.Load() && !m.AwaitsHosts() {
+			record.IsConfirmed, record.AwaitedHosts = true, nil
+		}
 		record.OwnRevision, record.HostCount = max(record.GetOwnRevision(), revision, record.GetSeen().GetByManager()[m.name]), hostCount
 		record.Seen = mergeRevisions(record.GetSeen(), m.buildRevisions(lineage, record.GetOwnRevision()))
 	})
@@ -112,21 +129,22 @@ func (m *Manager) HasHeardHosts() bool {
 	return 2*len(m.hosts) >= int(m.GetRecord().GetHostCount())
 }
 
-// AwaitsFirstHost reports whether the disk knows hosts, of which none has reported yet, or none of ListAwaitedHosts.
-func (m *Manager) AwaitsFirstHost() bool {
-	if len(m.ListAwaitedHosts()) > 0 {
+// AwaitsHosts reports whether hosts may still prove the records outdated, although all managers have the same.
+func (m *Manager) AwaitsHosts() bool {
+	if _, missingCount := m.ListAwaitedHosts(); missingCount > 0 {
 		return true
 	}
 	m.hostsMu.Lock()
 	defer m.hostsMu.Unlock()
-	return m.knewHosts && len(m.hasReported) == 0
+	return m.knewHosts && len(m.reports) == 0
 }
 
-// AwaitHosts takes the hosts that are up in the disk's records. One that is down there cannot have seen a later revision
-// unless it has returned since, so its report shows nothing. The list outlasts a restart, by which its hosts may be recorded as down.
+// AwaitHosts begins a term with the hosts that can have seen later records. Any one of them may have stopped before those,
+// so more than half must report. The list outlasts a restart, by which its hosts may be recorded as down.
 func (m *Manager) AwaitHosts(names []string) error {
+	defer m.hasLed.Store(true)
 	return m.update(func(record *witnesspb.Record) {
-		if m.knewHosts && len(record.GetAwaitedHosts()) == 0 {
+		if m.knewHosts && !record.GetIsConfirmed() && len(record.GetAwaitedHosts()) == 0 {
 			record.AwaitedHosts = names
 		}
 	})
@@ -139,15 +157,20 @@ func (m *Manager) ForgetHosts(names []string) error {
 	})
 }
 
-// ListAwaitedHosts returns the hosts of AwaitHosts, or nil once one of them has reported. The result must not be modified.
-func (m *Manager) ListAwaitedHosts() []string {
+// ListAwaitedHosts returns the hosts of AwaitHosts that have not reported, and how many of them still must.
+func (m *Manager) ListAwaitedHosts() (absent []string, missingCount int) {
 	m.hostsMu.Lock()
 	defer m.hostsMu.Unlock()
-	names := m.GetRecord().GetAwaitedHosts()
-	if slices.ContainsFunc(names, func(name string) bool { return m.hasReported[name] }) {
-		return nil
+	record := m.GetRecord()
+	names := record.GetAwaitedHosts()
+	if record.GetIsConfirmed() || len(names) == 0 {
+		return nil, 0
 	}
-	return names
+	absent = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, hasReported := m.reports[name]
+		return hasReported
+	})
+	return absent, max(len(absent)-(len(names)-1)/2, 0)
 }
 
 func (m *Manager) getHighestReported() uint64 {

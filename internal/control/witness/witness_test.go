@@ -77,7 +77,9 @@ func TestHalfOfTheHostsAreConclusive(t *testing.T) {
 func TestHostKeepsHighestRevisionAcrossRestart(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "record")
 	host := OpenHost(path, slog.Default())
-	for _, revisions := range []*gangpb.DiskRevisions{newRevisions("before a restore", 500), newRevisions("x", 12), nil, newRevisions("x", 11)} {
+	original, expected := newRevisions("before a restore", 500), newRevisions("x", 12)
+	original.LogicalTime, expected.LogicalTime = 7, 7
+	for _, revisions := range []*gangpb.DiskRevisions{original, newRevisions("x", 12), nil, newRevisions("x", 11)} {
 		host.Observe(revisions)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -85,15 +87,18 @@ func TestHostKeepsHighestRevisionAcrossRestart(t *testing.T) {
 	if err := host.SavePeriodically(ctx); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
-	if actual, expected := OpenHost(path, slog.Default()).GetRevisions(), newRevisions("x", 12); !proto.Equal(actual, expected) {
+	if actual := OpenHost(path, slog.Default()).GetRevisions(); !proto.Equal(actual, expected) {
 		t.Errorf("revisions are %v, expected %v", actual, expected)
 	}
 }
 
-func TestOnlyAHostThatWasUpEndsTheWait(t *testing.T) {
+func TestOnlyAMajorityOfTheHostsThatWereUpEndsTheWait(t *testing.T) {
 	for name, endWait := range map[string]func(*Manager){
 		"report":  func(manager *Manager) { manager.ObserveHost("host-2", newRevisions("x", 10)) },
-		"removal": func(manager *Manager) { check(t, manager.ForgetHosts([]string{"host-1", "host-2"})) },
+		"removal": func(manager *Manager) { check(t, manager.ForgetHosts([]string{"host-2"})) },
+		"another manager": func(manager *Manager) {
+			check(t, manager.ObservePeers([]*witnesspb.Record{{Seen: newRevisions("x", 10), IsConfirmed: true}}))
+		},
 	} {
 		path := filepath.Join(t.TempDir(), "witness")
 		check(t, openManager(t, path).Advance("x", 10, 3))
@@ -102,14 +107,15 @@ func TestOnlyAHostThatWasUpEndsTheWait(t *testing.T) {
 		for _, upHosts := range [][]string{{"host-1", "host-2"}, {"host-3"}} {
 			manager = openManager(t, path)
 			check(t, manager.AwaitHosts(upHosts))
-			if manager.ObserveHost("host-3", newRevisions("x", 5)); !manager.AwaitsFirstHost() {
-				t.Fatalf("host-3 ended the wait with the hosts %v up, expected only host-1 or host-2 to end it", upHosts)
+			manager.ObserveHost("host-1", newRevisions("x", 10))
+			if manager.ObserveHost("host-3", newRevisions("x", 5)); !manager.AwaitsHosts() {
+				t.Fatalf("host-1 and host-3 ended the wait with the hosts %v up, expected it to need host-2", upHosts)
 			}
 		}
 		endWait(manager)
 		check(t, manager.Advance("x", 11, 3))
-		if stored := openManager(t, path).ListAwaitedHosts(); manager.AwaitsFirstHost() || len(stored) > 0 {
-			t.Errorf("%s: the wait continues, and the disk lists %v, expected neither", name, stored)
+		if stored := openManager(t, path).GetRecord(); manager.AwaitsHosts() || len(stored.GetAwaitedHosts()) > 0 || stored.GetIsConfirmed() {
+			t.Errorf("%s: the wait continues: %t, and a restart finds %v, expected no wait, hosts or confirmation", name, manager.AwaitsHosts(), stored)
 		}
 	}
 }
