@@ -6,7 +6,6 @@ The README's known issues give the trigger, effect and test of each expected fai
 
 | Bugs | Cause, and what was tried |
 |---|---|
-| `published-file-ignores-host-change` | On NFS, a stale negative lookup would make the job's own file vanish: [live bases](live-base.md#what-stays-wrong) |
 | An uploaded root, or a run directory outside a live base, that the host replaces | Its mount point is the host's own directory entry, so the mount detaches. That is detected, and the job restarts: [roots](roots.md) |
 | Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
 | [static-blocked-vfork-fails-job](blocked-vfork.md), `held-named-pipe-fails-job` | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"path"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
@@ -18,7 +19,9 @@ func GetPublishedPaths(spec *gangpb.JobSpec) jobfs.PublishedPaths {
 	if len(spec.GetOutputIdentities()) == 0 {
 		return jobfs.PublishedPaths{}
 	}
-	return jobfs.NewPublishedPaths(spec.GetWorkingDirectory(), spec.GetPublishedPaths(), spec.GetPublishedLogs())
+	paths := jobfs.NewPublishedPaths(spec.GetWorkingDirectory(), spec.GetPublishedPaths(), spec.GetPublishedLogs())
+	paths.HasSeparateOutput = spec.GetOutputDirectory() != "" && path.Clean(spec.GetOutputDirectory()) != path.Clean(spec.GetWorkingDirectory())
+	return paths
 }
 
 // RecordPublications takes the records of the jobs that this host coordinates.
@@ -39,7 +42,8 @@ func (h *Host) RecordPublications(records []*gangpb.Job) {
 // applyPublicationLocked tells the job directory, if it is open, what record and publishedJob say is published.
 func (j *job) applyPublicationLocked(record *gangpb.Job) {
 	if j.shared != nil {
-		j.shared.files.RecordPublication(max(record.GetPublication().GetSequence(), j.publishedJob.GetPublication().GetSequence()))
+		first, second := record.GetPublication(), j.publishedJob.GetPublication()
+		j.shared.files.RecordPublication(max(first.GetSequence(), second.GetSequence()), first.GetIsPartial() || second.GetIsPartial())
 	}
 }
 

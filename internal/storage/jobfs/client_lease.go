@@ -116,7 +116,7 @@ func (c *connection) openLeased(request *jobfspb.Request, isSuperuser bool) bool
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	leased, open := c.leases.inodes[request.Inode], request.GetOpen()
-	if leased == nil || open.Truncate || leased.attributes.Base != nil || leased.attributes.LinkCount == 0 || c.pendingRemovalCount > 0 ||
+	if leased == nil || open.Truncate || leased.attributes.Base != nil || leased.attributes.IsPublished && open.IsWritable || leased.attributes.LinkCount == 0 || c.pendingRemovalCount > 0 ||
 		!isPermitted(leased.attributes.Mode, open.RequiredAccess, isSuperuser) {
 		return false
 	}

@@ -21,7 +21,7 @@ import (
 func (s succession) addOwnWhiteouts(history *chainHistory, directory *inode, jobPath string) {
 	for name, whiteout := range directory.children.whiteouts {
 		childPath := path.Join(jobPath, name)
-		if entry := directory.children.byName[name]; (entry == nil || entry.child.base == nil) && !s.isSeparate(childPath) {
+		if entry := directory.children.byName[name]; (entry == nil || entry.child.base == nil || entry.child.isCreatedDirectory()) && !s.isSeparate(childPath) {
 			change := history.beginChange(s.relocatePath(childPath, ""), nil)
 			change.whiteout = joinWhiteouts(change.whiteout, whiteout)
 		}

@@ -93,6 +93,8 @@ func (m *Mount) lookUpName(request fusedev.Request, message []byte) {
 		m.forwardRequest(request, remote, func(response *jobfspb.Response) { reply(response.Inode.GetAttributes()) })
 	}
 	switch attributes, isKnown := m.connection.lookUpLeased(request.NodeId, name, m.isSuperuser()); {
+	case attributes.GetIsPublished():
+		askServer()
 	case attributes.GetBase() != nil && !dirformat.IsDirectory(attributes.Mode):
 		m.confirmOnHost(attributes, reply, askServer)
 	case attributes != nil:

@@ -64,6 +64,7 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 type changeFinder struct {
 	importTime   int64
 	hasBaseLocks bool
+	tailStarts   map[string]uint64
 	changes      transfer.Listing
 	files        map[*jobfspb.Entry]*inode
 	// firstPaths holds the first listed path of each regular file.
@@ -84,7 +85,7 @@ type changeOptions struct {
 
 func findChanges(current *tree, manifest *jobfspb.InputManifest, options changeOptions) *changeFinder {
 	f := &changeFinder{
-		importTime: manifest.ImportTime, hasBaseLocks: current.hasBaseLocks,
+		importTime: manifest.ImportTime, hasBaseLocks: current.hasBaseLocks, tailStarts: current.sumSupersededTails(),
 		changes: transfer.Listing{InputID: manifest.Id},
 		files:   map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
 		isRestored: map[string]bool{}, linkedInputs: map[*inode]*jobfspb.Entry{}, options: options,
@@ -155,7 +156,7 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 		f.changes.Entries = append(f.changes.Entries, entry)
 	case dirformat.IsRegular(node.mode):
 		if len(node.links) == 1 && node.live != nil && node.mode&0o600 == 0o600 && (input == nil || isInput && input.FirstChangeTime != 0 && node.mode == input.Mode) {
-			entry.AppendOffset = node.live.AppendOffset
+			entry.AppendOffset, entry.TailStart = node.live.AppendOffset, f.tailStarts[name]
 		}
 		f.addFile(entry, node)
 	}
@@ -195,6 +196,9 @@ func (f *changeFinder) addFile(entry *jobfspb.Entry, node *inode) {
 	entry.IsExclusive = node.live.GetIsExclusive() || !entry.IsRestoredInput && (entry.ReplacedInput.GetWasRead() || f.hasBaseLocks && node.size > 0)
 	if transfer.HasContents(entry) {
 		f.firstPaths[node], f.files[entry] = string(entry.Path), node
+		if count := node.live.GetUnreachedLinkCount(); count > 0 {
+			f.changes.Warnings = append(f.changes.Warnings, fmt.Sprintf("%d other hard links of %q keep its old contents, because they were not found in the job's live bases", count, dirformat.GetTruePath("", string(entry.Path))))
+		}
 	}
 	f.changes.Entries = append(f.changes.Entries, entry)
 }

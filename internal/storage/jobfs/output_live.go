@@ -17,13 +17,17 @@ func (t *tree) detachBase(manifest *jobfspb.InputManifest) (notes []string) {
 	if !t.hasLiveBase {
 		return nil
 	}
-	inputs := map[string]*jobfspb.Entry{}
+	inputs, isSuperseded := map[string]*jobfspb.Entry{}, map[string]bool{}
 	for _, input := range slices.Concat(manifest.Entries, t.baseInputs) {
 		// An uploaded reference to a file is a base link, and becomes an input only when it is imported.
-		if len(input.BasePath) == 0 || dirformat.IsDirectory(input.Mode) {
+		if input.IsSuperseded {
+			delete(inputs, string(input.Path))
+			isSuperseded[string(input.Path)] = true
+		} else if len(input.BasePath) == 0 || dirformat.IsDirectory(input.Mode) {
 			inputs[string(input.Path)] = input
 		}
 	}
+	manifest.InheritedChanges = slices.DeleteFunc(manifest.InheritedChanges, func(change *jobfspb.InheritedChange) bool { return isSuperseded[string(change.Path)] })
 	isPrivate := findPrivatePaths(manifest.Entries)
 	manifest.Entries = []*jobfspb.Entry{inputs["."]}
 	for _, name := range slices.Sorted(maps.Keys(inputs)) {
@@ -57,6 +61,17 @@ func (t *tree) detachBase(manifest *jobfspb.InputManifest) (notes []string) {
 		others = fmt.Sprintf(" and %d more", len(discardedPaths)-1)
 	}
 	return []string{fmt.Sprintf("the job wrote dot files in its home directory, which were discarded: %q%s; --write keeps them", discardedPaths[0], others)}
+}
+
+// sumSupersededTails returns jobfspb.Entry.TailStart by job path.
+func (t *tree) sumSupersededTails() map[string]uint64 {
+	tailStarts := map[string]uint64{}
+	for _, input := range t.baseInputs {
+		if input.IsSuperseded {
+			tailStarts[string(input.Path)] += input.Size
+		}
+	}
+	return tailStarts
 }
 
 // findPrivatePaths returns a function that selects the job paths that jobfspb.Entry.HasPrivateDotFiles keeps out of the output.

@@ -36,7 +36,7 @@ func startPublishingJob(t *testing.T, files map[string]string, paths PublishedPa
 
 func (j *publishingJob) restartMounts() {
 	j.restart()
-	j.server.RecordPublication(j.sequence)
+	j.server.RecordPublication(j.sequence, false)
 	j.mounts = []testMount{j.mount(0, 0), j.mount(1, 1)}
 }
 
@@ -60,7 +60,7 @@ func (j *publishingJob) publish(publication Publication) string {
 		j.t.Errorf("warnings: %q", summary.Warnings)
 	}
 	j.sequence, j.result = publication.Result.Sequence, publication.Result
-	j.server.RecordPublication(j.sequence)
+	j.server.RecordPublication(j.sequence, false)
 	return strings.Join(names, " ")
 }
 

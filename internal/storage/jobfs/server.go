@@ -82,6 +82,8 @@ type Server struct {
 	openBaseFiles     map[*inode]struct{}
 	lastBaseSequence  uint64
 	nextEvictionBytes int
+	// isPrivatePath is the result of findPrivatePaths, if the job has a live base.
+	isPrivatePath func(jobPath string) bool
 }
 
 // NewServer loads the directory in config.Image. ctx bounds only the loading.

@@ -23,12 +23,17 @@ type baseQuery struct {
 	node      *inode
 	name      string
 	isListing bool
+	// publishedSequence, if not 0, makes the examination of name follow that publication. bypassesCache makes it ask the file server.
+	publishedSequence uint64
+	bypassesCache     bool
 }
 
 type baseResult struct {
 	// sequence orders the starts of examinations.
 	sequence uint64
-	isDone   bool
+	// base is that of the inode at the start. A rename replaces it.
+	base   *baseState
+	isDone bool
 	// isApplied is set once the tree has the result.
 	isApplied bool
 	// status is that of the inode itself. It and those of entries are nil if the base has none.
@@ -44,6 +49,8 @@ type baseResults struct {
 	pendingCount int
 	// err is the first failure of a copy or an opening.
 	err error
+	// linkSearch is the result of a search for hard links, or nil.
+	linkSearch *linkSearch
 }
 
 // convertBaseError returns what the guest would have got from the host's file system.
@@ -64,16 +71,16 @@ func (s *Server) finishBaseTask(c *call) {
 
 // examineBase returns the result of query for c, or errDeferred.
 func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
-	if result := c.base.byQuery[query]; result != nil && result.isDone {
-		return result, convertBaseError(result.err)
-	} else if result != nil {
+	if result := c.base.byQuery[query]; result != nil && !result.isDone {
 		return nil, errDeferred
+	} else if result != nil && result.base == query.node.base {
+		return result, convertBaseError(result.err)
 	}
 	if c.base.byQuery == nil {
 		c.base.byQuery = map[baseQuery]*baseResult{}
 	}
 	s.lastBaseSequence++
-	result, truePath, file := &baseResult{sequence: s.lastBaseSequence}, query.node.base.getPath(), query.node.base.file
+	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.base}, query.node.base.getPath(), query.node.base.file
 	c.base.byQuery[query] = result
 	c.base.pendingCount++
 	go func() {
@@ -89,6 +96,11 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 				entries, err = reader.List(s.ctx, truePath)
 			}
 		default:
+			if query.bypassesCache {
+				if err = reader.Revalidate(s.ctx, path.Join(truePath, query.name)); err != nil {
+					break
+				}
+			}
 			if statuses, err = reader.Stat(s.ctx, truePath, path.Join(truePath, query.name)); err == nil {
 				entries = map[string]*livebase.Status{query.name: statuses[1]}
 			}
@@ -111,7 +123,9 @@ func (s *Server) updateBaseAttributes(c *call, node *inode) error {
 // updateBaseEntry brings the entry name of directory up to date, unless it is the job's own.
 func (s *Server) updateBaseEntry(c *call, directory *inode, name string) error {
 	if entry := directory.children.byName[name]; entry != nil && !entry.isBase {
-		return nil
+		if err := s.checkPublishedEntry(c, entry); err != nil || entry.child != nil {
+			return err
+		}
 	} else if entry != nil && directory.base == nil {
 		return s.updateBaseAttributes(c, entry.child) // It is an uploaded reference.
 	}
@@ -132,6 +146,9 @@ func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
 		return nil
 	}
 	result, err := s.examineBase(c, query)
+	if errors.Is(err, guestError(unix.EACCES)) && node.isCreatedDirectory() {
+		return nil // The host's directory may have the mode of an earlier one, or belong to another user.
+	}
 	if err != nil || result.isApplied {
 		return err
 	}
@@ -154,6 +171,11 @@ func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
 // mergeBaseEntries makes the base links of a directory agree with result, except where a later examination has confirmed one.
 func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) error {
 	directory := query.node
+	if query.isListing {
+		if err := s.checkPublishedEntries(c, directory, result.entries); err != nil {
+			return err
+		}
+	}
 	var outdated []*link
 	checkEntry := func(entry *link) {
 		if entry != nil && entry.isBase && entry.baseSequence < result.sequence && !entry.child.canRepresent(result.entries[entry.name]) {

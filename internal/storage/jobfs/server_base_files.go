@@ -211,14 +211,12 @@ func (s *Server) discardBaseContents(node *inode) {
 	}
 }
 
-// copyRenamedFromBase precedes a rename. What moves no longer follows the base, so it is copied whole.
-func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, replaced *inode) error {
+// copyRenamedFromBase precedes a rename. What moves no longer follows the base, so it is copied whole. It returns the directories with a base that move.
+func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, replaced *inode) (directories []*inode, failure error) {
 	nodes := []*inode{moved}
 	if rename.Exchange {
 		nodes = append(nodes, replaced)
 	}
-	var directories []*inode
-	var failure error
 	for ; len(nodes) > 0 && failure == nil; nodes = nodes[1:] {
 		node := nodes[0]
 		if node.base == nil {
@@ -237,28 +235,15 @@ func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, rep
 			directories = append(directories, node)
 		}
 		if errors.Is(err, errDeferred) && c.base.pendingCount == 0 {
-			return err // It waits for a recall, and must not wait for anything else.
+			return nil, err // It waits for a recall, and must not wait for anything else.
 		} else if !errors.Is(err, errDeferred) {
 			failure = err
 		}
 	}
 	if c.base.pendingCount > 0 {
-		return errDeferred
+		return nil, errDeferred
 	}
-	if failure != nil {
-		return failure
-	}
-	for _, directory := range directories {
-		s.tree.importDirectory(directory)
-		if entry := directory.links[0]; (directory == moved || directory == replaced) && entry.parent.base != nil {
-			s.tree.hideBaseDirectory(entry)
-		}
-	}
-	for _, directory := range directories {
-		directory.base = nil
-		s.tree.clearWhiteouts(directory)
-	}
-	return nil
+	return directories, failure
 }
 
 // listUploadedBasesIn returns what the upload has given a base below node, which has none.

@@ -38,6 +38,7 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 			}
 		}
 	}
+	s.isPrivatePath = findPrivatePaths(manifest.Entries)
 	if top := s.tree.inodes[rootInode].base; top != nil {
 		if err := s.config.Base.HoldDirectory(ctx, top.getPath()); err != nil {
 			return fmt.Errorf("open the working directory %s: %w", top.getPath(), err)

@@ -31,6 +31,10 @@ type sharingState struct {
 	isReplaced     bool
 	// closeSequence is that of the latest close of a descriptor after a change.
 	closeSequence uint64
+	// publishedSequence is that of the publication after which watchPublishedFiles last selected the file.
+	// isSuperseded means that the file has lost its last name to someone else's version.
+	publishedSequence uint64
+	isSuperseded      bool
 	// isLogFile is set by OpenLogFile.
 	isLogFile bool
 
@@ -148,6 +152,7 @@ func (s *Server) endLease(session *session, node *inode) {
 func (s *Server) grantLease(c *call, node *inode, kind jobfspb.Lease) *jobfspb.InodeState {
 	state := &jobfspb.InodeState{Attributes: node.getAttributes()}
 	sharing := node.getSharing()
+	state.Attributes.IsPublished = node.isPublishedVersion()
 	if c.mount.isRestoring || sharing.isLogFile || sharing.recallCount > 0 || time.Now().Before(sharing.contendedUntil) {
 		return state
 	}

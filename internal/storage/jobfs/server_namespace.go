@@ -116,10 +116,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	if s.tree.beginEntryChange(c.node, string(create.Name)); c.node.base != nil && create.Open != nil && !create.AllowExisting {
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
 	}
-	s.tree.addLink(c.node, string(create.Name), node, now)
-	if node.children != nil && s.config.PublishedPaths.All {
-		c.node.shareBase(string(create.Name), node)
-	}
+	s.tree.attachBase(s.tree.addLink(c.node, string(create.Name), node, now))
 	s.updateFollowers(c.node, create.Name, now)
 	if !dirformat.IsRegular(node.mode) {
 		s.recordNewName(c.node, create.Name)
@@ -240,17 +237,31 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	if err := s.checkRename(c, rename, moved, newParent, replaced); err != nil || moved == replaced {
 		return err
 	}
-	if err := s.copyRenamedFromBase(c, rename, moved, replaced); err != nil {
+	baseDirectories, err := s.copyRenamedFromBase(c, rename, moved, replaced)
+	if err != nil {
 		return err
 	}
 	changed := s.tree.appendFollowerInodes(newParent, rename.NewName, c.node, newParent, moved, replaced, s.getNamespaceOf(moved), s.getNamespaceOf(replaced))
 	changed = s.tree.appendFollowerInodes(c.node, rename.Name, changed...)
+	// Clients cache the base of each directory.
+	if newParent.base != nil {
+		changed = moved.appendDirectories(changed)
+	}
+	if rename.Exchange && c.node.base != nil {
+		changed = replaced.appendDirectories(changed)
+	}
 	if err := prepareChange(c, changed...); err != nil {
 		return err
 	}
 	now := time.Now().UnixNano()
+	for _, directory := range baseDirectories {
+		s.tree.importDirectory(directory)
+	}
 	s.tree.beginEntryChange(c.node, source.name)
 	s.tree.beginEntryChange(newParent, string(rename.NewName))
+	for _, directory := range baseDirectories {
+		s.tree.detachRenamedDirectory(directory)
+	}
 	s.recordRemoval(source)
 	switch {
 	case target == nil:
@@ -259,6 +270,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	case rename.Exchange:
 		s.tree.replaceChild(source, replaced, now)
 		s.tree.replaceChild(target, moved, now)
+		s.tree.attachBase(source)
 		s.recordNewName(c.node, rename.Name)
 		s.announceRename(c, replaced)
 	default:
@@ -266,6 +278,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 		s.tree.replaceChild(target, moved, now)
 		s.retainReplacedInode(replaced)
 	}
+	s.tree.attachBase(newParent.children.byName[string(rename.NewName)])
 	s.recordNewName(newParent, rename.NewName)
 	s.updateFollowers(newParent, rename.NewName, now)
 	s.updateFollowers(c.node, rename.Name, now)

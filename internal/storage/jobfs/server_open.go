@@ -135,6 +135,9 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 	if !isPermitted(node.mode, open.RequiredAccess, c.mount.isSuperuser) {
 		return guestError(unix.EACCES)
 	}
+	if node.getSharing().isSuperseded && (open.IsWritable || open.Truncate) {
+		return guestError(unix.ESTALE) // The kernel resolves the path again.
+	}
 	if !open.Truncate || !dirformat.IsRegular(node.mode) {
 		if err := s.holdBaseFile(c, node); err != nil {
 			return err
@@ -148,6 +151,9 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 			node.updateLiveState(func(live *jobfspb.LiveState) { live.WasRead = true })
 		}
 		return s.describeInode(c, node)
+	}
+	if err := s.findHardLinks(c, node); err != nil {
+		return err
 	}
 	if err := prepareChange(c, node); err != nil {
 		return err

@@ -20,6 +20,8 @@ type PublishedPaths struct {
 	Trees []string
 	// Logs are published even while they are open for writing.
 	Logs []string
+	// HasSeparateOutput means that the files of the working directory are published to another directory.
+	HasSeparateOutput bool
 }
 
 // NewPublishedPaths converts the published_paths and published_logs of a job.
@@ -75,7 +77,8 @@ type publicationState struct {
 	lastClose, lastChange uint64
 	// saved is that of the newest snapshot that was not discarded, and previousSaved that of the one before.
 	saved, previousSaved uint64
-	published            uint64
+	// complete is the highest value of published up to which no change was left out.
+	published, complete uint64
 	// awaited is the highest that a caller of WaitForPublication has needed.
 	awaited uint64
 	// advanced is closed and replaced when published rises.
@@ -273,13 +276,16 @@ func (s *Server) GetPublicationDemand() PublicationDemand {
 	return DemandNone
 }
 
-// RecordPublication takes the Sequence of the job's newest PublicationResult.
-func (s *Server) RecordPublication(sequence uint64) {
+// RecordPublication takes the Sequence of the job's newest PublicationResult. isPartial means that a publication has not written some change at its path.
+func (s *Server) RecordPublication(sequence uint64, isPartial bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p := &s.publication; sequence > p.published {
 		close(p.advanced)
-		p.published, p.advanced = sequence, make(chan struct{})
+		if p.published, p.advanced = sequence, make(chan struct{}); !isPartial {
+			p.complete = sequence
+			s.watchPublishedFiles()
+		}
 	}
 }
 

@@ -246,6 +246,11 @@ func (s *Server) dispatchInodeCall(c *call) error {
 		// The inode was deleted after the kernel looked it up. ESTALE makes it resolve the path again.
 		return guestError(unix.ESTALE)
 	}
+	if changesContents(c.request) {
+		if err := s.findHardLinks(c, c.node); err != nil {
+			return err
+		}
+	}
 	switch operation := c.request.Operation.(type) {
 	case *jobfspb.Request_GetAttributes:
 		if err := s.updateBaseAttributes(c, c.node); err != nil {

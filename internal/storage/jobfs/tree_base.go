@@ -2,12 +2,9 @@ package jobfs
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
-	"maps"
 	"os"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -27,7 +24,8 @@ import (
 //
 // Invariants:
 //   - Everything below a base link is a base link.
-//   - A directory with a base has never been renamed, nor has one above it, so the job paths of its entries are those of the inputs.
+//   - An input in a directory with a base is at the job path at which it was imported, because a rename ends the inputs below it.
+//   - Each readable directory in one with a base has a base, except for the mount point of the working directory.
 //   - Only directories keep their base when they are imported. A file has one only with base links, or without links.
 //   - A base link in a directory without a base is a file that the upload has left to the host.
 
@@ -73,11 +71,7 @@ func (n *inode) encodeLiveState() *jobfspb.LiveState {
 	if n.children == nil || len(n.children.whiteouts) == 0 {
 		return n.live
 	}
-	live := &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes()}
-	for _, name := range slices.Sorted(maps.Keys(n.children.whiteouts)) {
-		live.Whiteouts = append(live.Whiteouts, n.children.whiteouts[name])
-	}
-	return live
+	return &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes(), Whiteouts: sortWhiteouts(n.children.whiteouts)}
 }
 
 func (t *tree) decodeLiveState(node *inode, record *jobfspb.Inode) {
@@ -101,7 +95,7 @@ func (t *tree) setHardLinkKey(node *inode, key uint64) {
 		if t.baseHardLinks[previous] == node {
 			delete(t.baseHardLinks, previous)
 		}
-		node.updateLiveState(func(live *jobfspb.LiveState) { live.HardLinkKey = key })
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.HardLinkKey, live.UnseenLinks = key, nil })
 	}
 	if key != 0 {
 		if t.baseHardLinks == nil {
@@ -129,12 +123,48 @@ func (n *inode) isBaseOnly() bool {
 	return n.base != nil && (n.children == nil || len(n.links) > 0 && n.links[0].isBase)
 }
 
-// shareBase gives a directory that the job has created in n a base, so that it shows what others put there once it is published.
-// A name that the job has used before gets none, because the host may still have the earlier entries there.
-func (n *inode) shareBase(name string, created *inode) {
-	if n.base != nil && n.children.whiteouts[name] == nil {
-		created.base = &baseState{reference: &jobfspb.BaseReference{Path: []byte(path.Join(n.base.getPath(), name))}}
+// attachBase follows the creation or renaming of entry. A directory then shows what others put at its path in the base of its parent.
+// It inherits the whiteouts of the earlier directories at that path, whose entries the host may still have.
+func (t *tree) attachBase(entry *link) {
+	parent, node := entry.parent, entry.child
+	if parent.base == nil || node.children == nil || node.mode&dirformat.ModeUnreadable != 0 {
+		return
 	}
+	node.base, node.record = &baseState{reference: &jobfspb.BaseReference{Path: []byte(path.Join(parent.base.getPath(), entry.name))}}, nil
+	for _, whiteout := range parent.children.whiteouts[entry.name].GetChildren() {
+		t.addWhiteout(node, whiteout)
+	}
+	for child := range node.children.iterateAfter(0) {
+		child.isInput, child.child.record = false, nil
+		t.attachBase(child)
+	}
+}
+
+// detachRenamedDirectory disconnects directory, which has no base links, from the base at its previous path.
+func (t *tree) detachRenamedDirectory(directory *inode) {
+	directory.base, directory.record = nil, nil
+	t.clearWhiteouts(directory)
+	for entry := range directory.children.iterateAfter(0) {
+		entry.child.endSharedUse()
+	}
+}
+
+// endSharedUse precedes the removal or renaming of n. It was a temporary file, not a lock or a log.
+func (n *inode) endSharedUse() {
+	if n.live != nil {
+		n.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive, live.AppendOffset = false, nil })
+	}
+}
+
+// appendDirectories appends the directories at and below n.
+func (n *inode) appendDirectories(directories []*inode) []*inode {
+	if n.children != nil {
+		directories = append(directories, n)
+		for entry := range n.children.iterateAfter(0) {
+			directories = entry.child.appendDirectories(directories)
+		}
+	}
+	return directories
 }
 
 // isCreatedDirectory reports whether n is a directory that the job has created or renamed.
@@ -142,7 +172,7 @@ func (n *inode) isCreatedDirectory() bool {
 	return n.children != nil && len(n.links) > 0 && !n.links[0].isBase && !n.links[0].isInput
 }
 
-// isInputOfBase reports whether l has been imported at its current path: a directory with a base has never been renamed.
+// isInputOfBase reports whether l has been imported at its current path.
 func (l *link) isInputOfBase() bool { return l.isInput && l.parent.base != nil }
 
 // extendSavedTimes precedes each encoding of n, from which the job's output may be written.
@@ -203,67 +233,6 @@ func (n *inode) describeVersion() *jobfspb.Entry {
 	}
 }
 
-// addWhiteout extends the whiteout that directory has for the same name.
-func (t *tree) addWhiteout(directory *inode, added *jobfspb.Whiteout) {
-	children, name := directory.children, string(added.Name)
-	if children.whiteouts == nil {
-		children.whiteouts = map[string]*jobfspb.Whiteout{}
-	}
-	if children.whiteouts[name] == nil {
-		t.metadataBytes += dirformat.LinkCostBytes + len(name)
-	}
-	children.whiteouts[name], directory.record = joinWhiteouts(children.whiteouts[name], added), nil
-}
-
-// joinWhiteouts returns one that hides what either does. Both may be nil.
-func joinWhiteouts(a, b *jobfspb.Whiteout) *jobfspb.Whiteout {
-	if a == nil || b == nil {
-		return cmp.Or(a, b)
-	}
-	fingerprints := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Fingerprints, b.Fingerprints))))
-	return &jobfspb.Whiteout{Name: b.Name, Fingerprints: fingerprints, OwnTimes: joinTimes(a.OwnTimes, b.OwnTimes)}
-}
-
-func (t *tree) clearWhiteouts(node *inode) {
-	if node.children == nil {
-		return
-	}
-	for name := range node.children.whiteouts {
-		t.metadataBytes -= dirformat.LinkCostBytes + len(name)
-	}
-	node.children.whiteouts, node.record = nil, nil
-}
-
-// isWhitedOut reports whether the job must not see status at name in directory n.
-func (n *inode) isWhitedOut(name string, status *livebase.Status) bool {
-	whiteout := n.children.whiteouts[name]
-	if whiteout == nil {
-		return false
-	}
-	if own := whiteout.OwnTimes; own != nil && !dirformat.IsDirectory(status.Mode) {
-		first := own.First
-		if status.ModificationTime%int64(time.Second) == 0 { // The file system may have no finer times.
-			first -= first % int64(time.Second)
-		}
-		if isWithinTimes(&jobfspb.TimeRange{First: first, Last: own.Last}, status.ModificationTime) {
-			return true
-		}
-	}
-	return slices.Contains(whiteout.Fingerprints, computeVersionFingerprint(describeBaseStatus(status))) ||
-		dirformat.IsDirectory(status.Mode) && slices.Contains(whiteout.Fingerprints, anyDirectoryFingerprint)
-}
-
-// hideOwnVersions gives directory a whiteout for what the job's output may have made of node at name.
-func (t *tree) hideOwnVersions(directory *inode, name string, node *inode) {
-	switch times := node.live.GetSavedTimes(); {
-	case times == nil:
-	case node.children != nil:
-		t.addWhiteout(directory, &jobfspb.Whiteout{Name: []byte(name), Fingerprints: []uint64{anyDirectoryFingerprint}})
-	default:
-		t.addWhiteout(directory, &jobfspb.Whiteout{Name: []byte(name), OwnTimes: times})
-	}
-}
-
 func (t *tree) addBaseInput(input *jobfspb.Entry) {
 	t.baseInputs, t.hasLiveBase = append(t.baseInputs, input), true
 	t.metadataBytes += dirformat.LinkCostBytes + len(input.Path)
@@ -310,9 +279,10 @@ func (t *tree) beginEntryChange(directory *inode, name string) {
 	}
 	if t.importDirectory(directory); entry != nil {
 		t.importLink(entry, entry.child.describeVersion())
-		if t.hideOwnVersions(directory, name, entry.child); entry.child.live != nil { // It was a temporary file, not a lock or a log.
-			entry.child.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive, live.AppendOffset = false, nil })
+		if whiteout := entry.buildWhiteout(); whiteout != nil {
+			t.addWhiteout(directory, whiteout)
 		}
+		entry.child.endSharedUse()
 		t.hideBaseDirectory(entry)
 	}
 }
@@ -324,7 +294,7 @@ func (t *tree) hideBaseDirectory(entry *link) {
 		return
 	}
 	fingerprints := []uint64{computeVersionFingerprint(entry.child.describeVersion())}
-	if entry.parent.children.whiteouts[entry.name] == nil {
+	if len(entry.parent.children.whiteouts[entry.name].GetFingerprints()) == 0 && !entry.child.isCreatedDirectory() {
 		fingerprints = append(fingerprints, anyDirectoryFingerprint) // It is inherited, and may be written later.
 	}
 	t.addWhiteout(entry.parent, &jobfspb.Whiteout{Name: []byte(entry.name), Fingerprints: fingerprints})
@@ -411,7 +381,7 @@ func (t *tree) applyStatus(node *inode, truePath string, status *livebase.Status
 	isChanged := base.changeTime != status.ChangeTime
 	base.linkCount, base.changeTime = status.LinkCount, status.ChangeTime
 	if !node.isBaseOnly() {
-		if hasExplicitTime := node.version > 0 && node.modificationTime != node.changeTime; isChanged && !hasExplicitTime && status.ModificationTime > node.modificationTime {
+		if hasExplicitTime := (node.version > 0 || node.isCreatedDirectory()) && node.modificationTime != node.changeTime; isChanged && !hasExplicitTime && status.ModificationTime > node.modificationTime {
 			node.markModified(status.ModificationTime)
 		}
 		return
@@ -427,5 +397,9 @@ func (t *tree) applyStatus(node *inode, truePath string, status *livebase.Status
 	}
 	node.mode, node.groupID, node.record = status.Mode, new(status.GroupID), nil
 	node.accessTime, node.modificationTime, node.changeTime = status.AccessTime, status.ModificationTime, status.ChangeTime
-	t.setHardLinkKey(node, computeHardLinkKey(status))
+	if t.setHardLinkKey(node, computeHardLinkKey(status)); node.live.GetHardLinkKey() != 0 {
+		node.updateLiveState(func(live *jobfspb.LiveState) {
+			live.UnseenLinks = &jobfspb.UnseenLinks{File: base.reference, LinkCount: status.LinkCount}
+		})
+	}
 }

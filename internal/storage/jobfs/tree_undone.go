@@ -109,14 +109,31 @@ func (c undoneChanges) addOutputs(jobPath string, current, later *inode) {
 		case isLive && own == nil && dirformat.IsDirectory(c[entryPath].GetInput().GetMode()):
 			c.addOutputs(entryPath, nil, node)
 		default:
-			addWhiteout(name, &jobfspb.Whiteout{Fingerprints: []uint64{anyDirectoryFingerprint}})
+			// The resumed job may create the directory again.
+			below, whiteouts := undoneChanges{}, map[string]*jobfspb.Whiteout{}
+			below.addOutputs(".", nil, node)
+			for name, change := range below {
+				whiteouts[name] = change.Outputs
+			}
+			addWhiteout(name, &jobfspb.Whiteout{Fingerprints: []uint64{anyDirectoryFingerprint}, Children: sortWhiteouts(whiteouts)})
 		}
 	}
 	for name, whiteout := range later.children.whiteouts {
-		if whiteout.OwnTimes != nil {
-			addWhiteout(name, &jobfspb.Whiteout{OwnTimes: whiteout.OwnTimes})
+		if own := selectOwnTimes(whiteout); own != nil {
+			addWhiteout(name, own)
 		}
 	}
+}
+
+// selectOwnTimes returns the part of whiteout that hides files by their times, or nil.
+func selectOwnTimes(whiteout *jobfspb.Whiteout) *jobfspb.Whiteout {
+	selected := &jobfspb.Whiteout{Name: whiteout.Name, OwnTimes: whiteout.OwnTimes}
+	for _, child := range whiteout.Children {
+		if own := selectOwnTimes(child); own != nil {
+			selected.Children = append(selected.Children, own)
+		}
+	}
+	return omitEmptyWhiteout(selected)
 }
 
 func (n *inode) hasOnlyAppends() bool { return n.live != nil && n.live.AppendOffset != nil }

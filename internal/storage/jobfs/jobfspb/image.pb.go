@@ -67,7 +67,7 @@ func (x Lock_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Type.Descriptor instead.
 func (Lock_Type) EnumDescriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Attributes is the metadata of an inode.
@@ -88,7 +88,9 @@ type Attributes struct {
 	// Unset means the primary group of the job's owner.
 	GroupId *uint32 `protobuf:"varint,20,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
 	// Set while the contents or further entries come from a live base.
-	Base          *BaseReference `protobuf:"bytes,30,opt,name=base,proto3" json:"base,omitempty"`
+	Base *BaseReference `protobuf:"bytes,30,opt,name=base,proto3" json:"base,omitempty"`
+	// Only in responses: the file is published in a live base, so the server must see each lookup and each open for writing.
+	IsPublished   bool `protobuf:"varint,50,opt,name=is_published,json=isPublished,proto3" json:"is_published,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *Attributes) GetBase() *BaseReference {
 	return nil
 }
 
+func (x *Attributes) GetIsPublished() bool {
+	if x != nil {
+		return x.IsPublished
+	}
+	return false
+}
+
 // BaseReference names a file of a live base.
 type BaseReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -268,7 +277,9 @@ type Whiteout struct {
 	Name         []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Fingerprints []uint64               `protobuf:"fixed64,2,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// Also hidden: anything but a directory whose modification time is in this range.
-	OwnTimes      *TimeRange `protobuf:"bytes,3,opt,name=own_times,json=ownTimes,proto3" json:"own_times,omitempty"`
+	OwnTimes *TimeRange `protobuf:"bytes,3,opt,name=own_times,json=ownTimes,proto3" json:"own_times,omitempty"`
+	// The whiteouts of the entries of the directories that had this name, sorted by name. A directory that the job puts there inherits them.
+	Children      []*Whiteout `protobuf:"bytes,50,rep,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +331,13 @@ func (x *Whiteout) GetFingerprints() []uint64 {
 func (x *Whiteout) GetOwnTimes() *TimeRange {
 	if x != nil {
 		return x.OwnTimes
+	}
+	return nil
+}
+
+func (x *Whiteout) GetChildren() []*Whiteout {
+	if x != nil {
+		return x.Children
 	}
 	return nil
 }
@@ -396,9 +414,13 @@ type LiveState struct {
 	// The job has opened the base's file for reading.
 	WasRead bool `protobuf:"varint,9,opt,name=was_read,json=wasRead,proto3" json:"was_read,omitempty"`
 	// With is_saved: a rank runs the file, and reads the saved version until the file is closed. The host does not get ETXTBSY.
-	IsExecuted    bool `protobuf:"varint,10,opt,name=is_executed,json=isExecuted,proto3" json:"is_executed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsExecuted bool `protobuf:"varint,10,opt,name=is_executed,json=isExecuted,proto3" json:"is_executed,omitempty"`
+	// Set while the base may have hard links of the file that the tree lacks.
+	UnseenLinks *UnseenLinks `protobuf:"bytes,50,opt,name=unseen_links,json=unseenLinks,proto3" json:"unseen_links,omitempty"`
+	// The number of those that the search has not found.
+	UnreachedLinkCount uint32 `protobuf:"varint,51,opt,name=unreached_link_count,json=unreachedLinkCount,proto3" json:"unreached_link_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LiveState) Reset() {
@@ -501,6 +523,73 @@ func (x *LiveState) GetIsExecuted() bool {
 	return false
 }
 
+func (x *LiveState) GetUnseenLinks() *UnseenLinks {
+	if x != nil {
+		return x.UnseenLinks
+	}
+	return nil
+}
+
+func (x *LiveState) GetUnreachedLinkCount() uint32 {
+	if x != nil {
+		return x.UnreachedLinkCount
+	}
+	return 0
+}
+
+// UnseenLinks describes a file of a live base with several hard links.
+type UnseenLinks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *BaseReference         `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	LinkCount     uint32                 `protobuf:"varint,2,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnseenLinks) Reset() {
+	*x = UnseenLinks{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnseenLinks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnseenLinks) ProtoMessage() {}
+
+func (x *UnseenLinks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnseenLinks.ProtoReflect.Descriptor instead.
+func (*UnseenLinks) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnseenLinks) GetFile() *BaseReference {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *UnseenLinks) GetLinkCount() uint32 {
+	if x != nil {
+		return x.LinkCount
+	}
+	return 0
+}
+
 // CloseState places a file in the order of publication. Its sequences count the events of one Tree.
 type CloseState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -520,7 +609,7 @@ type CloseState struct {
 
 func (x *CloseState) Reset() {
 	*x = CloseState{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +621,7 @@ func (x *CloseState) String() string {
 func (*CloseState) ProtoMessage() {}
 
 func (x *CloseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +634,7 @@ func (x *CloseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseState.ProtoReflect.Descriptor instead.
 func (*CloseState) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CloseState) GetSequence() uint64 {
@@ -612,7 +701,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +713,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +726,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -716,7 +805,7 @@ type Inode struct {
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +817,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +830,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Inode) GetAttributes() *Attributes {
@@ -812,7 +901,7 @@ type ExtentList struct {
 
 func (x *ExtentList) Reset() {
 	*x = ExtentList{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +913,7 @@ func (x *ExtentList) String() string {
 func (*ExtentList) ProtoMessage() {}
 
 func (x *ExtentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +926,7 @@ func (x *ExtentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentList.ProtoReflect.Descriptor instead.
 func (*ExtentList) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{8}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExtentList) GetObjects() []uint64 {
@@ -866,7 +955,7 @@ type ObjectKey struct {
 
 func (x *ObjectKey) Reset() {
 	*x = ObjectKey{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +967,7 @@ func (x *ObjectKey) String() string {
 func (*ObjectKey) ProtoMessage() {}
 
 func (x *ObjectKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +980,7 @@ func (x *ObjectKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectKey.ProtoReflect.Descriptor instead.
 func (*ObjectKey) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ObjectKey) GetInode() uint64 {
@@ -919,7 +1008,7 @@ type VolumeIndex struct {
 
 func (x *VolumeIndex) Reset() {
 	*x = VolumeIndex{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1020,7 @@ func (x *VolumeIndex) String() string {
 func (*VolumeIndex) ProtoMessage() {}
 
 func (x *VolumeIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1033,7 @@ func (x *VolumeIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeIndex.ProtoReflect.Descriptor instead.
 func (*VolumeIndex) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VolumeIndex) GetObjects() []*VolumeIndex_Object {
@@ -969,7 +1058,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1070,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1083,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lock) GetType() Lock_Type {
@@ -1045,7 +1134,7 @@ type HeldLock struct {
 
 func (x *HeldLock) Reset() {
 	*x = HeldLock{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1146,7 @@ func (x *HeldLock) String() string {
 func (*HeldLock) ProtoMessage() {}
 
 func (x *HeldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1159,7 @@ func (x *HeldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLock.ProtoReflect.Descriptor instead.
 func (*HeldLock) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldLock) GetInode() uint64 {
@@ -1124,7 +1213,7 @@ type Tree struct {
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1225,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1238,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{13}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tree) GetInodes() []*Inode {
@@ -1228,7 +1317,7 @@ type UndoneChange struct {
 
 func (x *UndoneChange) Reset() {
 	*x = UndoneChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1329,7 @@ func (x *UndoneChange) String() string {
 func (*UndoneChange) ProtoMessage() {}
 
 func (x *UndoneChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1342,7 @@ func (x *UndoneChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneChange.ProtoReflect.Descriptor instead.
 func (*UndoneChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UndoneChange) GetPath() []byte {
@@ -1357,14 +1446,18 @@ type Entry struct {
 	// For an uploaded directory with a live base: livebase.NameFileSystem of that.
 	BaseFileSystem string `protobuf:"bytes,87,opt,name=base_file_system,json=baseFileSystem,proto3" json:"base_file_system,omitempty"`
 	// For an input that comes from a live base: LiveState.was_read.
-	WasRead       bool `protobuf:"varint,88,opt,name=was_read,json=wasRead,proto3" json:"was_read,omitempty"`
+	WasRead bool `protobuf:"varint,88,opt,name=was_read,json=wasRead,proto3" json:"was_read,omitempty"`
+	// Only in Tree.base_inputs: someone else has changed the job's published file, so the path has no input any more. size is the number of bytes that the job had appended.
+	IsSuperseded bool `protobuf:"varint,110,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// With append_offset: the number of bytes that the job has appended to the superseded versions of the path.
+	TailStart     uint64 `protobuf:"varint,111,opt,name=tail_start,json=tailStart,proto3" json:"tail_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1469,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1482,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -1602,6 +1695,20 @@ func (x *Entry) GetWasRead() bool {
 	return false
 }
 
+func (x *Entry) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *Entry) GetTailStart() uint64 {
+	if x != nil {
+		return x.TailStart
+	}
+	return 0
+}
+
 // InputManifest describes the input directory. It never changes after the import.
 type InputManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1622,7 +1729,7 @@ type InputManifest struct {
 
 func (x *InputManifest) Reset() {
 	*x = InputManifest{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1741,7 @@ func (x *InputManifest) String() string {
 func (*InputManifest) ProtoMessage() {}
 
 func (x *InputManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1754,7 @@ func (x *InputManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputManifest.ProtoReflect.Descriptor instead.
 func (*InputManifest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InputManifest) GetId() string {
@@ -1715,7 +1822,7 @@ type InheritedChange struct {
 
 func (x *InheritedChange) Reset() {
 	*x = InheritedChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1834,7 @@ func (x *InheritedChange) String() string {
 func (*InheritedChange) ProtoMessage() {}
 
 func (x *InheritedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1847,7 @@ func (x *InheritedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChange.ProtoReflect.Descriptor instead.
 func (*InheritedChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InheritedChange) GetPath() []byte {
@@ -1825,7 +1932,7 @@ type VolumeIndex_Object struct {
 
 func (x *VolumeIndex_Object) Reset() {
 	*x = VolumeIndex_Object{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1944,7 @@ func (x *VolumeIndex_Object) String() string {
 func (*VolumeIndex_Object) ProtoMessage() {}
 
 func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1957,7 @@ func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeIndex_Object.ProtoReflect.Descriptor instead.
 func (*VolumeIndex_Object) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *VolumeIndex_Object) GetKey() *ObjectKey {
@@ -1879,7 +1986,7 @@ var File_internal_storage_jobfs_jobfspb_image_proto protoreflect.FileDescriptor
 const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\n" +
 	"*internal/storage/jobfs/jobfspb/image.proto\x12\n" +
-	"gang.jobfs\"\xf5\x02\n" +
+	"gang.jobfs\"\x98\x03\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1895,20 +2002,22 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\x06R\aversion\x12%\n" +
 	"\x0esymlink_target\x18\t \x01(\fR\rsymlinkTarget\x12\x1e\n" +
 	"\bgroup_id\x18\x14 \x01(\rH\x00R\agroupId\x88\x01\x01\x12-\n" +
-	"\x04base\x18\x1e \x01(\v2\x19.gang.jobfs.BaseReferenceR\x04baseB\v\n" +
+	"\x04base\x18\x1e \x01(\v2\x19.gang.jobfs.BaseReferenceR\x04base\x12!\n" +
+	"\fis_published\x182 \x01(\bR\visPublishedB\v\n" +
 	"\t_group_id\"X\n" +
 	"\rBaseReference\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12\x1d\n" +
 	"\n" +
-	"birth_time\x18\x03 \x01(\x10R\tbirthTime\"v\n" +
+	"birth_time\x18\x03 \x01(\x10R\tbirthTime\"\xa8\x01\n" +
 	"\bWhiteout\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\x06R\ffingerprints\x122\n" +
-	"\town_times\x18\x03 \x01(\v2\x15.gang.jobfs.TimeRangeR\bownTimes\"5\n" +
+	"\town_times\x18\x03 \x01(\v2\x15.gang.jobfs.TimeRangeR\bownTimes\x120\n" +
+	"\bchildren\x182 \x03(\v2\x14.gang.jobfs.WhiteoutR\bchildren\"5\n" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x10R\x04last\"\x8b\x03\n" +
+	"\x04last\x18\x02 \x01(\x10R\x04last\"\xf9\x03\n" +
 	"\tLiveState\x122\n" +
 	"\twhiteouts\x18\x01 \x03(\v2\x14.gang.jobfs.WhiteoutR\twhiteouts\x126\n" +
 	"\vsaved_times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\n" +
@@ -1922,8 +2031,14 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\bwas_read\x18\t \x01(\bR\awasRead\x12\x1f\n" +
 	"\vis_executed\x18\n" +
 	" \x01(\bR\n" +
-	"isExecutedB\x10\n" +
-	"\x0e_append_offset\"\xd9\x01\n" +
+	"isExecuted\x12:\n" +
+	"\funseen_links\x182 \x01(\v2\x17.gang.jobfs.UnseenLinksR\vunseenLinks\x120\n" +
+	"\x14unreached_link_count\x183 \x01(\rR\x12unreachedLinkCountB\x10\n" +
+	"\x0e_append_offset\"[\n" +
+	"\vUnseenLinks\x12-\n" +
+	"\x04file\x18\x01 \x01(\v2\x19.gang.jobfs.BaseReferenceR\x04file\x12\x1d\n" +
+	"\n" +
+	"link_count\x18\x02 \x01(\rR\tlinkCount\"\xd9\x01\n" +
 	"\n" +
 	"CloseState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12\x1f\n" +
@@ -2004,7 +2119,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vis_appended\x18\x05 \x01(\bR\n" +
 	"isAppended\x12#\n" +
-	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\x8d\t\n" +
+	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\xd1\t\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -2038,7 +2153,10 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\rwritten_paths\x18U \x03(\fR\fwrittenPaths\x12#\n" +
 	"\rbase_identity\x18V \x01(\x06R\fbaseIdentity\x12(\n" +
 	"\x10base_file_system\x18W \x01(\tR\x0ebaseFileSystem\x12\x19\n" +
-	"\bwas_read\x18X \x01(\bR\awasReadB\v\n" +
+	"\bwas_read\x18X \x01(\bR\awasRead\x12#\n" +
+	"\ris_superseded\x18n \x01(\bR\fisSuperseded\x12\x1d\n" +
+	"\n" +
+	"tail_start\x18o \x01(\x04R\ttailStartB\v\n" +
 	"\t_group_idB\x10\n" +
 	"\x0e_append_offset\"\x9d\x02\n" +
 	"\rInputManifest\x12\x0e\n" +
@@ -2078,7 +2196,7 @@ func file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(Lock_Type)(0),             // 0: gang.jobfs.Lock.Type
 	(*Attributes)(nil),         // 1: gang.jobfs.Attributes
@@ -2086,52 +2204,56 @@ var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(*Whiteout)(nil),           // 3: gang.jobfs.Whiteout
 	(*TimeRange)(nil),          // 4: gang.jobfs.TimeRange
 	(*LiveState)(nil),          // 5: gang.jobfs.LiveState
-	(*CloseState)(nil),         // 6: gang.jobfs.CloseState
-	(*Link)(nil),               // 7: gang.jobfs.Link
-	(*Inode)(nil),              // 8: gang.jobfs.Inode
-	(*ExtentList)(nil),         // 9: gang.jobfs.ExtentList
-	(*ObjectKey)(nil),          // 10: gang.jobfs.ObjectKey
-	(*VolumeIndex)(nil),        // 11: gang.jobfs.VolumeIndex
-	(*Lock)(nil),               // 12: gang.jobfs.Lock
-	(*HeldLock)(nil),           // 13: gang.jobfs.HeldLock
-	(*Tree)(nil),               // 14: gang.jobfs.Tree
-	(*UndoneChange)(nil),       // 15: gang.jobfs.UndoneChange
-	(*Entry)(nil),              // 16: gang.jobfs.Entry
-	(*InputManifest)(nil),      // 17: gang.jobfs.InputManifest
-	(*InheritedChange)(nil),    // 18: gang.jobfs.InheritedChange
-	(*VolumeIndex_Object)(nil), // 19: gang.jobfs.VolumeIndex.Object
+	(*UnseenLinks)(nil),        // 6: gang.jobfs.UnseenLinks
+	(*CloseState)(nil),         // 7: gang.jobfs.CloseState
+	(*Link)(nil),               // 8: gang.jobfs.Link
+	(*Inode)(nil),              // 9: gang.jobfs.Inode
+	(*ExtentList)(nil),         // 10: gang.jobfs.ExtentList
+	(*ObjectKey)(nil),          // 11: gang.jobfs.ObjectKey
+	(*VolumeIndex)(nil),        // 12: gang.jobfs.VolumeIndex
+	(*Lock)(nil),               // 13: gang.jobfs.Lock
+	(*HeldLock)(nil),           // 14: gang.jobfs.HeldLock
+	(*Tree)(nil),               // 15: gang.jobfs.Tree
+	(*UndoneChange)(nil),       // 16: gang.jobfs.UndoneChange
+	(*Entry)(nil),              // 17: gang.jobfs.Entry
+	(*InputManifest)(nil),      // 18: gang.jobfs.InputManifest
+	(*InheritedChange)(nil),    // 19: gang.jobfs.InheritedChange
+	(*VolumeIndex_Object)(nil), // 20: gang.jobfs.VolumeIndex.Object
 }
 var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Attributes.base:type_name -> gang.jobfs.BaseReference
 	4,  // 1: gang.jobfs.Whiteout.own_times:type_name -> gang.jobfs.TimeRange
-	3,  // 2: gang.jobfs.LiveState.whiteouts:type_name -> gang.jobfs.Whiteout
-	4,  // 3: gang.jobfs.LiveState.saved_times:type_name -> gang.jobfs.TimeRange
-	1,  // 4: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
-	7,  // 5: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
-	9,  // 6: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
-	6,  // 7: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
-	5,  // 8: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
-	19, // 9: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
-	0,  // 10: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
-	12, // 11: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
-	8,  // 12: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
-	13, // 13: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	16, // 14: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
-	15, // 15: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
-	16, // 16: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
-	3,  // 17: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
-	16, // 18: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	16, // 19: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	16, // 20: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	16, // 21: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	18, // 22: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	3,  // 23: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
-	10, // 24: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	3,  // 2: gang.jobfs.Whiteout.children:type_name -> gang.jobfs.Whiteout
+	3,  // 3: gang.jobfs.LiveState.whiteouts:type_name -> gang.jobfs.Whiteout
+	4,  // 4: gang.jobfs.LiveState.saved_times:type_name -> gang.jobfs.TimeRange
+	6,  // 5: gang.jobfs.LiveState.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	2,  // 6: gang.jobfs.UnseenLinks.file:type_name -> gang.jobfs.BaseReference
+	1,  // 7: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
+	8,  // 8: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
+	10, // 9: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
+	7,  // 10: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
+	5,  // 11: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
+	20, // 12: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	0,  // 13: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
+	13, // 14: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
+	9,  // 15: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
+	14, // 16: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
+	17, // 17: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
+	16, // 18: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
+	17, // 19: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
+	3,  // 20: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
+	17, // 21: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	17, // 22: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	17, // 23: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	17, // 24: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	19, // 25: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	3,  // 26: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	11, // 27: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
@@ -2141,15 +2263,15 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 	}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,8 @@ type Reader struct {
 	heldPath      string
 	// isKernelDevice caches the result of isKernelFile, because statfs is a round trip on a network file system.
 	isKernelDevice map[[3]uint64]bool
+
+	listings listingCache
 }
 
 // NewReader returns a reader that needs no closing unless it holds a directory.
@@ -103,6 +105,27 @@ func (r *Reader) Stat(ctx context.Context, truePaths ...string) ([]*Status, erro
 		}
 		return statuses, nil
 	}, nil)
+}
+
+// Revalidate makes a network file system ask its server for the attributes of truePath and of each directory above it.
+// An NFS client drops the names that it has cached for a directory, also the missing ones, when it finds that changed.
+func (r *Reader) Revalidate(ctx context.Context, truePath string) error {
+	_, err := runAsOwner(ctx, r.threads, func() (struct{}, error) {
+		current := "/"
+		for name := range strings.SplitSeq(truePath, "/") {
+			current = path.Join(current, name)
+			descriptor, err := r.openPath(current, unix.O_PATH)
+			if err != nil {
+				continue // The held directory may have lost this path. Stat reports any other error.
+			}
+			err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, &unix.Statx_t{})
+			if unix.Close(descriptor); err != nil && !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.ENOENT) {
+				return struct{}{}, err
+			}
+		}
+		return struct{}{}, nil
+	}, nil)
+	return err
 }
 
 // List returns the entries of directory by name, or none if it does not exist.

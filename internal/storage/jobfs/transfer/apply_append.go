@@ -25,7 +25,7 @@ import (
 
 const (
 	appendAttributePrefix = "user.gang.append."
-	maxAppendRecordBytes  = 128
+	maxAppendRecordBytes  = 192
 	// appendRecordLifetime is the age at which another job's record may make room for a new one.
 	appendRecordLifetime = 30 * 24 * time.Hour
 	// appendLockTimeout bounds the wait for a transfer that is paused, or for a program that keeps the file locked.
@@ -42,12 +42,14 @@ type appendRecord struct {
 	startHash, endHash uint64
 	// isComplete is false while the run is written.
 	isComplete bool
+	// tailStart is the Entry.TailStart of the tail. previousHash is that of the whole tail before it.
+	tailStart, previousHash uint64
 }
 
-const appendRecordFormat = "%x %x %x %x %x %x %x %t"
+const appendRecordFormat = "%x %x %x %x %x %x %x %t %x %x"
 
 func parseAppendRecord(text string) (r appendRecord, isValid bool) {
-	_, err := fmt.Sscanf(text, appendRecordFormat, &r.inode, &r.unixTime, &r.runStart, &r.runLength, &r.runOffset, &r.startHash, &r.endHash, &r.isComplete)
+	_, err := fmt.Sscanf(text, appendRecordFormat, &r.inode, &r.unixTime, &r.runStart, &r.runLength, &r.runOffset, &r.startHash, &r.endHash, &r.isComplete, &r.tailStart, &r.previousHash)
 	return r, err == nil && min(r.runStart, r.runLength, r.runOffset) >= 0
 }
 
@@ -78,7 +80,7 @@ func (t appendTarget) loadRecord(inode uint64) (appendRecord, bool) {
 }
 
 func (t appendTarget) saveRecord(r appendRecord) error {
-	text := fmt.Sprintf(appendRecordFormat, r.inode, time.Now().Unix(), r.runStart, r.runLength, r.runOffset, r.startHash, r.endHash, r.isComplete)
+	text := fmt.Sprintf(appendRecordFormat, r.inode, time.Now().Unix(), r.runStart, r.runLength, r.runOffset, r.startHash, r.endHash, r.isComplete, r.tailStart, r.previousHash)
 	if _, err := t.root.Readlink(t.getLinkPath()); err != nil {
 		setAttribute := func() bool { return unix.Fsetxattr(int(t.file.Fd()), t.getAttributeName(), []byte(text), 0) == nil }
 		if setAttribute() || t.removeExpiredRecords() && setAttribute() {
@@ -238,7 +240,7 @@ func (t appendTarget) reconcileRecord(record appendRecord, tail *io.SectionReade
 	}
 	keptRun, isUndone := record, hashPrefix(tail, record.runStart+record.runLength) != record.endHash
 	if hashPrefix(tail, record.runStart) != record.startHash {
-		keptRun = appendRecord{inode: record.inode}
+		keptRun = appendRecord{inode: record.inode, tailStart: record.tailStart, previousHash: record.previousHash}
 	} else {
 		keptRun.runLength = countCommonBytes(io.NewSectionReader(t.file, record.runOffset, record.runLength), io.NewSectionReader(tail, record.runStart, tail.Size()))
 		hasWholeRun := record.isComplete || isUndone && t.hasWholeRun(record, io.NewSectionReader(tail, 0, record.runStart))
@@ -252,15 +254,38 @@ func (t appendTarget) reconcileRecord(record appendRecord, tail *io.SectionReade
 			return keptRun, t.file.Truncate(keptRun.runOffset + keptRun.runLength)
 		}
 	}
-	t.addConflict(fmt.Sprintf("%q still has what the job appended before it was rolled back, because others have appended since", t.localPath))
+	t.addRollbackConflict()
 	return keptRun, nil
+}
+
+// alignTail returns the record for the tail of entry, and the part of tail that it covers. isNew means that the file has none of that part.
+// A job begins a new tail when it appends to a file again after it has read what others appended.
+func (t appendTarget) alignTail(entry *jobfspb.Entry, tail *io.SectionReader, inode uint64) (record appendRecord, part *io.SectionReader, isNew bool) {
+	record, hasRecord := t.loadRecord(inode)
+	switch skippedLength := int64(record.tailStart - entry.TailStart); {
+	case !hasRecord:
+		return appendRecord{tailStart: entry.TailStart}, tail, true
+	case skippedLength < 0:
+		return appendRecord{tailStart: entry.TailStart, previousHash: record.endHash}, tail, true
+	case skippedLength == 0:
+		return record, tail, false
+	case hashPrefix(tail, skippedLength) == record.previousHash:
+		// The job was resumed before the record's tail began, and continues the previous one, which the file has.
+		return record, io.NewSectionReader(tail, skippedLength, tail.Size()-skippedLength), false
+	}
+	t.addRollbackConflict()
+	return appendRecord{tailStart: entry.TailStart}, tail, true
+}
+
+func (t appendTarget) addRollbackConflict() {
+	t.addConflict(fmt.Sprintf("%q still has what the job appended before it was rolled back, because others have appended since", t.localPath))
 }
 
 func (t appendTarget) appendTail(entry *jobfspb.Entry, tail *io.SectionReader, inode uint64) error {
 	getSize := func() (int64, error) { return t.file.Seek(0, io.SeekEnd) }
-	record, hasRecord := t.loadRecord(inode)
+	record, tail, isNew := t.alignTail(entry, tail, inode)
 	size, err := getSize()
-	if err == nil && hasRecord {
+	if err == nil && !isNew {
 		record, err = t.reconcileRecord(record, tail, size)
 	}
 	if err == nil {

@@ -30,9 +30,6 @@ const (
 	maxClockOffset = 24 * time.Hour
 )
 
-// timeResolutions are those with which file systems store modification times.
-var timeResolutions = []time.Duration{time.Nanosecond, 100 * time.Nanosecond, time.Microsecond, time.Millisecond, 10 * time.Millisecond, time.Second, timestampGranularity}
-
 // getOriginAttribute returns a different name for each hard link of a file.
 func getOriginAttribute(localPath string) string {
 	return fmt.Sprintf("%s%016x", originAttributePrefix, xxh3.HashString(localPath))
@@ -59,9 +56,7 @@ func (o origin) isOutput() bool { return o == originCreated || o == originReplac
 
 // hasModificationTime reports whether info has the expected time, as far as its file system can store it.
 func hasModificationTime(info fs.FileInfo, expected int64) bool {
-	return slices.ContainsFunc(timeResolutions, func(resolution time.Duration) bool {
-		return time.Unix(0, expected).Truncate(resolution).Equal(info.ModTime())
-	})
+	return dirformat.IsStoredTime(info.ModTime(), expected)
 }
 
 // selectOrigin returns the mark for an entry that replaces existing, which may be nil.

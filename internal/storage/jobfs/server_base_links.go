@@ -1,0 +1,110 @@
+package jobfs
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// The output replaces a changed file, which separates it from the hard links that the tree lacks. So the first change of its contents
+// searches the live bases for them. See journal/live-base.md.
+
+// linkSearch has the true paths of a file's hard links.
+type linkSearch struct {
+	truePaths []string
+	err       error
+}
+
+// changesContents reports whether request changes the contents of its inode, or leases the right to. An open is not considered.
+func changesContents(request *jobfspb.Request) bool {
+	change := request.GetSetAttributes()
+	return !request.OneWay && (request.GetWrite() != nil || request.GetLeaseRanges() != nil || request.GetAllocate() > 0 || change != nil && change.Size != nil)
+}
+
+// findHardLinks precedes a change of the contents of node. It adds the other names that node has in the live bases to the tree.
+func (s *Server) findHardLinks(c *call, node *inode) error {
+	unseen := node.live.GetUnseenLinks()
+	if unseen == nil {
+		return nil
+	}
+	tops := s.tree.listBaseTops()
+	if c.base.linkSearch == nil {
+		s.startLinkSearch(c, unseen, tops)
+		return errDeferred
+	}
+	if err := c.base.linkSearch.err; err != nil {
+		return convertBaseError(err)
+	}
+	unreachedCount := unseen.LinkCount
+	for _, truePath := range c.base.linkSearch.truePaths {
+		// A hard link that a transfer has created must keep the old contents.
+		isReached, err := true, error(nil)
+		if !dirformat.IsTransferName(path.Base(truePath)) {
+			isReached, err = s.lookUpTruePath(c, tops, truePath)
+		}
+		if errors.Is(err, errDeferred) && c.base.pendingCount == 0 {
+			return err // It waits for a recall, and must not wait for anything else.
+		}
+		if isReached && unreachedCount > 0 {
+			unreachedCount--
+		}
+	}
+	if c.base.pendingCount > 0 {
+		return errDeferred
+	}
+	node.updateLiveState(func(live *jobfspb.LiveState) { live.UnseenLinks, live.UnreachedLinkCount = nil, unreachedCount })
+	return nil
+}
+
+func (s *Server) startLinkSearch(c *call, unseen *jobfspb.UnseenLinks, tops []*inode) {
+	var directories []string
+	for _, top := range tops {
+		directories = append(directories, top.base.getPath())
+	}
+	c.base.pendingCount++
+	go func() {
+		truePaths, err := s.config.Base.FindHardLinks(s.ctx, string(unseen.File.Path), unseen.File.Inode, int(unseen.LinkCount), directories)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		c.base.linkSearch = &linkSearch{truePaths, err}
+		s.finishBaseTask(c)
+	}()
+}
+
+// listBaseTops returns the directories with a base whose parent has none. An inner one precedes an outer one.
+func (t *tree) listBaseTops() []*inode {
+	tops := slices.DeleteFunc(append([]*inode{t.inodes[rootInode]}, t.nestedBases...), func(node *inode) bool {
+		return node.base == nil || node.children == nil || node.isUnlinked()
+	})
+	slices.SortStableFunc(tops, func(first, second *inode) int { return len(second.base.getPath()) - len(first.base.getPath()) })
+	return tops
+}
+
+// lookUpTruePath adds the base links on the way to truePath. isReached means that the job has that entry, or has removed or replaced it.
+func (s *Server) lookUpTruePath(c *call, tops []*inode, truePath string) (isReached bool, err error) {
+	index := slices.IndexFunc(tops, func(top *inode) bool { return pathname.IsWithin(truePath, top.base.getPath()) })
+	if index < 0 {
+		return false, nil
+	}
+	node := tops[index]
+	for name := range strings.SplitSeq(strings.TrimPrefix(truePath, node.base.getPath()+"/"), "/") {
+		if node.children == nil {
+			return true, nil
+		} else if node.base == nil {
+			return false, nil
+		} else if err := s.updateBaseEntry(c, node, name); err != nil {
+			return false, err
+		}
+		entry := node.children.byName[name]
+		if entry == nil {
+			return true, nil
+		}
+		node = entry.child
+	}
+	return true, nil
+}

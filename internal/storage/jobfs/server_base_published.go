@@ -1,0 +1,138 @@
+package jobfs
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+)
+
+// The job keeps its copy of a file that it has published to a live base, but each lookup compares that with the base. Once someone else has
+// changed or removed the file, the copy is superseded: the job's state forgets the path, and an ordinary base link takes its place.
+// See journal/live-base.md.
+
+// isPublishedVersion reports whether n has not changed since watchPublishedFiles selected it.
+func (n *inode) isPublishedVersion() bool {
+	return n.sharing != nil && n.sharing.publishedSequence > 0 && max(n.closeState.sequence, n.closeState.changeSequence) <= n.sharing.publishedSequence
+}
+
+// findPublishedSequence returns the sequence of the version of entry if a publication has written that to the base, or 0.
+func (s *Server) findPublishedSequence(entry *link) uint64 {
+	node, published, paths := entry.child, s.publication.complete, s.config.PublishedPaths
+	if entry.parent.base == nil || entry.isBase || !dirformat.IsRegular(node.mode) && !dirformat.IsSymlink(node.mode) || node.mode&dirformat.ModeUnreadable != 0 {
+		return 0
+	}
+	sequence := max(node.closeState.sequence, entry.sequence)
+	for directory := entry.parent; len(directory.links) > 0; directory = directory.getParent() {
+		sequence = max(sequence, directory.links[0].sequence)
+	}
+	if sequence == 0 || max(sequence, node.closeState.changeSequence) > published {
+		return 0
+	}
+	jobPath := entry.getJobPath()
+	if !paths.contains(jobPath) && (s.tree.allPathsSequence == 0 || published < s.tree.allPathsSequence) || slices.Contains(paths.Logs, jobPath) ||
+		paths.HasSeparateOutput && !dirformat.IsOutside(jobPath) || s.isPrivatePath(jobPath) ||
+		len(jobPath) > dirformat.MaxPathLength || strings.HasPrefix(jobPath, dirformat.PartialPutPrefix) {
+		return 0
+	}
+	return sequence
+}
+
+// watchPublishedFiles follows a complete publication. It recalls the leases on the new files, so that their lookups reach the server.
+func (s *Server) watchPublishedFiles() {
+	if !s.tree.hasLiveBase {
+		return
+	}
+	for _, node := range s.tree.inodes {
+		if !node.isPublishedVersion() && slices.ContainsFunc(node.links, func(entry *link) bool { return s.findPublishedSequence(entry) > 0 }) {
+			node.getSharing().publishedSequence = s.publication.complete
+			recallLeases(node, func(*session, heldLease) bool { return true })
+		}
+	}
+}
+
+// isSupersededBy reports whether status, which is nil for a missing file, is someone else's change of the published entry l.
+func (l *link) isSupersededBy(status *livebase.Status) bool {
+	node := l.child
+	// A publication writes no contents for a change of attributes, or for a hard link that was found after its file was published.
+	isUnwritten := l.isInput && (node.version == 0 && status == nil || (node.version == 0 || len(node.links) > 1) && status != nil && l.parent.isWhitedOut(l.name, status))
+	switch {
+	case isUnwritten:
+		return false
+	case status == nil:
+		return true
+	case dirformat.IsSymlink(node.mode):
+		return !bytes.Equal(status.SymlinkTarget, node.symlinkTarget)
+	}
+	// Only the owner of a file can set its time after an append.
+	return !dirformat.IsRegular(status.Mode) || status.Size != node.size ||
+		!node.hasOnlyAppends() && !dirformat.IsStoredTime(time.Unix(0, status.ModificationTime), node.modificationTime)
+}
+
+// checkPublishedEntries is checkPublishedEntry for the entries of directory that differ from listing.
+func (s *Server) checkPublishedEntries(c *call, directory *inode, listing map[string]*livebase.Status) error {
+	for _, entry := range slices.Collect(directory.children.iterateAfter(0)) {
+		if !entry.child.isPublishedVersion() || !entry.isSupersededBy(listing[entry.name]) {
+			continue
+		}
+		if err := s.checkPublishedEntry(c, entry); err != nil && (!errors.Is(err, errDeferred) || c.base.pendingCount == 0) {
+			return err
+		}
+	}
+	if c.base.pendingCount > 0 {
+		return errDeferred
+	}
+	return nil
+}
+
+// checkPublishedEntry removes entry if it is published and superseded. A file that a rank has locked or open for writing stays.
+func (s *Server) checkPublishedEntry(c *call, entry *link) error {
+	node, directory := entry.child, entry.parent
+	if !node.isPublishedVersion() || node.closeState.isOpen || len(node.sharing.locks) > 0 || node.sharing.isLogFile {
+		return nil
+	}
+	query := baseQuery{node: directory, name: entry.name, publishedSequence: s.findPublishedSequence(entry)}
+	if query.publishedSequence == 0 {
+		return nil
+	}
+	// Another host has written the file, so this one may have cached its absence or its previous version.
+	for _, query.bypassesCache = range []bool{false, true} {
+		result, err := s.examineBase(c, query)
+		if errors.Is(err, errDeferred) {
+			return err
+		} else if err != nil || !entry.isSupersededBy(result.entries[entry.name]) {
+			return nil //nolint:nilerr // The job's copy stays valid if the base cannot be examined.
+		}
+	}
+	if c.base.pendingCount > 0 {
+		return errDeferred
+	}
+	// Under a lease from before the publication, even the requester's host may have opened the file for writing.
+	if node.sharing.recallCount > 0 {
+		node.sharing.leaseWaiters = append(node.sharing.leaseWaiters, c)
+		return errDeferred
+	}
+	if err := prepareChange(c, directory, node); err != nil {
+		return err
+	}
+	s.tree.supersedeEntry(entry)
+	node.sharing.isSuperseded = node.isUnlinked()
+	s.retainReplacedInode(node)
+	return nil
+}
+
+// supersedeEntry removes entry together with its input and its whiteout, so that no later output changes the path.
+func (t *tree) supersedeEntry(entry *link) {
+	input := &jobfspb.Entry{Path: []byte(entry.getJobPath()), IsSuperseded: true}
+	if node := entry.child; node.hasOnlyAppends() {
+		input.Size = node.size - node.live.GetAppendOffset()
+	}
+	t.addBaseInput(input)
+	t.removeWhiteout(entry.parent, entry.name)
+	t.removeBaseLink(entry)
+}
