@@ -96,6 +96,9 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 			return err
 		}
 		request := &gangpb.DownloadOutputRequest{JobId: job.GetId(), RestoredInputs: restoredInputs}
+		if download.log != nil && isOnlyUnpublishedOutputNeeded(job) {
+			request.PublishedCheckpointId = job.GetCheckpoint().GetId()
+		}
 		if request.WrittenVersions, err = lease.ListWrittenVersions(); err != nil {
 			return err
 		}
@@ -174,6 +177,7 @@ func (c *Client) readOutputStream(ctx context.Context, address *gangpb.HostAddre
 type chunkReader struct {
 	stream     grpc.ServerStreamingClient[gangpb.Chunk]
 	onProgress func(int64)
+	lastChunk  *gangpb.Chunk
 	unread     []byte
 	byteCount  int64
 	err        error
@@ -185,7 +189,9 @@ func (r *chunkReader) Read(buffer []byte) (int, error) {
 			return 0, r.err
 		}
 		var chunk *gangpb.Chunk
-		chunk, r.err = r.stream.Recv()
+		if chunk, r.err = r.stream.Recv(); chunk != nil {
+			r.lastChunk = chunk
+		}
 		r.unread = chunk.GetData()
 		if r.byteCount += int64(len(r.unread)); r.onProgress != nil {
 			r.onProgress(r.byteCount)

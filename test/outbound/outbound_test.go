@@ -87,6 +87,11 @@ func TestConnections(t *testing.T) {
 	cluster := testcluster.New(t, testcluster.Options{HostCount: 3, ReservedCPUCount: 1, ExtraArguments: []string{"--outbound-networks", common.address}})
 	t.Run("SurviveAMoveAndAreResetByACrash", func(t *testing.T) { checkMoveAndCrash(t, cluster) })
 	t.Run("MessagesFollowTheirFilesAndNoCrash", func(t *testing.T) { checkMessageOrder(t, cluster) })
+	t.Run("LastMessagesFollowTheirFiles", func(t *testing.T) {
+		for _, flags := range [][]string{{"run", "-n", "2"}, {"run", "--publish", "."}} {
+			checkLastMessages(t, cluster, flags)
+		}
+	})
 	for _, command := range []string{"run", "batch"} {
 		t.Run(command+"/ReachOnlyWhatIsAllowed", func(t *testing.T) {
 			own, other := startServer(t), startServer(t)
@@ -170,4 +175,35 @@ func checkMessageOrder(t *testing.T, cluster *testcluster.Cluster) {
 	openGate("resumed")
 	s.expectResult(t, `report, "level\n"`)
 	testcluster.Must(job.WaitForSuccess())(t)
+}
+
+// checkLastMessages sends messages from an attached job while it runs, while it is being canceled, and just before it fails.
+func checkLastMessages(t *testing.T, cluster *testcluster.Cluster, flags []string) {
+	const prologue = `report() { echo "$2" >$1; printf 'report\n%s\n' "$PWD/$1" >/dev/tcp/127.0.0.1/$PORT; }
+		[ "${PMI_RANK:-0}" = 0 ] || exec sleep 1000
+		`
+	ctx, s, directory := t.Context(), startServer(t), t.TempDir()
+	startScript := func(script string) *testcluster.Process {
+		arguments := slices.Concat(flags, []string{"--name", "last", "--connect", s.address, "-x", "PORT=" + s.port, "--", "bash", "-c", prologue + script})
+		return testcluster.Must(cluster.Start(ctx, directory, arguments...))(t)
+	}
+	job := startScript(`trap 'rm first; report second stopping; exit 1' TERM; report first running; sleep 1000 & wait`)
+	s.expectResult(t, `report, "running\n"`)
+	testcluster.Must(cluster.Run(ctx, "cancel", "last"))(t)
+	result := job.Wait()
+	s.expectResultOfEndedJob(t, `report, "stopping\n"`)
+	if entries, _ := filepath.Glob(filepath.Join(directory, "*")); !slices.Equal(entries, []string{filepath.Join(directory, "second")}) {
+		t.Errorf("%v: the output directory has %v, expected only the second file; result: %+v", flags, entries, result)
+	}
+
+	if result := startScript(`report third failing; exit 3`).Wait(); result.ExitCode != 3 {
+		t.Errorf("%v: got %+v, expected exit code 3", flags, result)
+	}
+	s.expectResultOfEndedJob(t, `report, "failing\n"`)
+}
+
+func (s *server) expectResultOfEndedJob(t *testing.T, expected string) {
+	t.Helper()
+	testcluster.MustSucceed(t, testcluster.WaitUntil(t.Context(), "the server has "+expected, func() (bool, error) { return len(s.results) > 0, nil }))
+	s.expectResult(t, expected)
 }

@@ -136,6 +136,7 @@ func TestLaunchers(t *testing.T) {
 		"SignalsReachTasks":         checkSignals,
 		"SignalsReachTheirTarget":   checkSignalTargets,
 		"FailuresAreReported":       checkFailures,
+		"ResumePrecedesACrash":      checkResumeAfterCrash,
 		"LeftoversEndWithTheScript": checkLeftovers,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, cluster) })
@@ -264,4 +265,22 @@ until [ -e started-0 -a -e started-1 -a -e started-2 ]; do sleep 0.05; done
 	if !strings.Contains(result.Stderr, "the script left background processes") {
 		t.Errorf("standard error has no warning:\n%s", result.Stderr)
 	}
+}
+
+// checkResumeAfterCrash takes a checkpoint between the crash of a task and the exit of the script.
+func checkResumeAfterCrash(t *testing.T, cluster *testcluster.Cluster) {
+	job := startScript(t, cluster, `srun bash -c '[ $SLURM_PROCID = 1 ] || exit 0; echo running; wait_for_gate crash; [ -e $GATES/fixed ] || kill -SEGV $$'
+code=$?; echo "cleaning up"; wait_for_gate exit; exit $code
+`, "-n", "2")
+	job.waitForOutput("running\n")
+	job.runCommand("checkpoint")
+	job.openGate("crash")
+	job.waitForOutput("cleaning up\n")
+	job.runCommand("checkpoint")
+	job.runCommand("checkpoint")
+	job.openGate("exit")
+	job.expectResult(139, "running\ncleaning up\n")
+	job.openGate("fixed")
+	job.runCommand("resume")
+	job.runCommand("wait")
 }

@@ -94,9 +94,18 @@ func (s *jobDataService) DownloadOutput(request *gangpb.DownloadOutputRequest, s
 	if job.Checkpoint.GetDirectory() == nil {
 		return status.Errorf(codes.FailedPrecondition, "job %s has no saved directory", job.Id)
 	}
+	if request.PublishedCheckpointId != 0 {
+		return s.sendPublication(job, request, stream)
+	}
+	return s.sendOutput(job, request, nil, stream)
+}
+
+// sendOutput takes a nil publication for all of the job's output.
+func (s *jobDataService) sendOutput(job *gangpb.Job, request *gangpb.DownloadOutputRequest, publication *jobfs.Publication, stream grpc.ServerStreamingServer[gangpb.Chunk]) error {
+	ctx := stream.Context()
 	return s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
 		writer := bufio.NewWriterSize(transport.ChunkWriter{Stream: stream}, chunkSize)
-		if err := s.exportOutput(ctx, job, image, writer, request.RestoredInputs, jobfs.Additions{WrittenVersions: request.WrittenVersions}); err != nil {
+		if err := s.exportOutput(ctx, job, image, writer, request.RestoredInputs, jobfs.Additions{WrittenVersions: request.WrittenVersions, Publication: publication}); err != nil {
 			return err
 		}
 		return writer.Flush()

@@ -3,12 +3,14 @@ package agent
 import (
 	"context"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
@@ -43,4 +45,23 @@ func (a *agent) checkPublicationIsCurrent(job, current *gangpb.Job) error {
 		return status.Errorf(codes.Unavailable, "host %s no longer publishes checkpoint %d of job %s", a.config.Name, job.Checkpoint.GetId(), job.Id)
 	}
 	return nil
+}
+
+// sendPublication serves a client that publishes the job's files. It sends nothing for a job that has not connected to the outside.
+func (s *jobDataService) sendPublication(job *gangpb.Job, request *gangpb.DownloadOutputRequest, stream grpc.ServerStreamingServer[gangpb.Chunk]) error {
+	if request.PublishedCheckpointId != job.Checkpoint.GetId() {
+		return status.Errorf(codes.Unavailable, "job %s has checkpoint %d, expected %d", job.Id, job.Checkpoint.GetId(), request.PublishedCheckpointId)
+	}
+	if hasPaths, err := s.hasPublishedPaths(stream.Context(), job); err != nil || !hasPaths && !job.State.IsFinal() {
+		return err
+	}
+	publication := &jobfs.Publication{Sequence: job.Publication.GetSequence(), IsFinal: job.State.IsFinal(), PublishesOpenFiles: job.PublishesOpenFiles()}
+	if err := s.sendOutput(job, request, publication, stream); err != nil || publication.IsFinal {
+		return err
+	}
+	last := &gangpb.Chunk{PublishedSequence: publication.Result.Sequence}
+	if blockingPath := publication.Result.BlockingPath; blockingPath != "" {
+		last.BlockingPath = []byte(dirformat.GetTruePath(job.Spec.WorkingDirectory, blockingPath))
+	}
+	return stream.Send(last)
 }

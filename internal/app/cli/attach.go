@@ -30,6 +30,8 @@ func (a *application) attachToJob(commandCtx context.Context, cluster *client.Cl
 	defer stop()
 	printer := a.newJobLogPrinter(options.label, options.heldStreams)
 
+	defer a.startPublishing(ctx, cluster, job)()
+
 	signals := make(chan os.Signal, 8)
 	// With a handler for SIGPIPE, a closed standard output is an error, which is explained below.
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGPIPE)

@@ -45,6 +45,7 @@ func (a *application) waitForJobs(ctx context.Context, cluster *client.Client, i
 		}
 	}
 	a.outputs.addAwaitedJobs(jobs)
+	defer a.startPublishing(ctx, cluster, jobs...)()
 	for _, job := range jobs {
 		ended, err := cluster.FollowJob(ctx, job.GetId(), a.newStateReporter())
 		if err != nil {

@@ -170,6 +170,7 @@ func (a *application) newBatchCommand() *cobra.Command {
 func (a *application) launchJob(ctx context.Context, cluster *client.Client, spec *gangpb.JobSpec, options launchOptions) error {
 	options.onWarning = func(message string) { a.printMessage("warning: %s", message) }
 	if !options.detach && !options.dryRun {
+		spec.IsPublishedByClient = spec.GetOutputDirectory() != ""
 		spec.LogFiles = listLogFiles(spec.GetWorkingDirectory(), a.stdout, a.stderr)
 		spec.Roots = append(spec.Roots, listPipelineFiles(spec.GetWorkingDirectory(), a.stdout, a.stderr)...)
 	}

@@ -16,12 +16,13 @@ import (
 
 // jobUpdate holds the flags of `gang update` and `gang resume`.
 type jobUpdate struct {
-	command       *cobra.Command
-	resume        bool
-	isBeforeStall bool
-	timeLimit     config.Duration
-	memoryPerRank config.Size
-	priority      int32
+	command                   *cobra.Command
+	resume                    bool
+	isBeforeStall             bool
+	isNewest, isBeforeFailure bool
+	timeLimit                 config.Duration
+	memoryPerRank             config.Size
+	priority                  int32
 }
 
 func (a *application) newResumeCommand() *cobra.Command {
@@ -30,6 +31,9 @@ func (a *application) newResumeCommand() *cobra.Command {
 	command.Example += "\n  gang resume atlantic --time-limit 14h\n  gang resume atlantic --memory-per-rank 12GiB"
 	command.Flags().Var(&update.memoryPerRank, "memory-per-rank", "new memory limit of each rank")
 	command.Flags().BoolVar(&update.isBeforeStall, "before-stall", false, "continue an ended job from the last checkpoint before its stall, and discard the later ones")
+	command.Flags().BoolVar(&update.isBeforeFailure, "before-failure", false, "continue an ended job from the last checkpoint before a task failed (default for a job that then failed)")
+	command.Flags().BoolVar(&update.isNewest, "newest", false, "continue from the newest checkpoint, although a task had failed before it")
+	command.MarkFlagsMutuallyExclusive("before-stall", "before-failure", "newest")
 	return command
 }
 
@@ -73,6 +77,9 @@ func (a *application) warnOfIncompleteStdin(ctx context.Context, cluster *client
 
 func (u *jobUpdate) buildRequest(idOrName string) *gangpb.UpdateJobRequest {
 	request, flags := &gangpb.UpdateJobRequest{Job: idOrName, Resume: u.resume, IsBeforeStall: u.isBeforeStall}, u.command.Flags()
+	if u.isNewest || u.isBeforeFailure {
+		request.IsBeforeFailure = &u.isBeforeFailure
+	}
 	if flags.Changed("time-limit") {
 		request.TimeLimit = durationpb.New(time.Duration(u.timeLimit))
 	}

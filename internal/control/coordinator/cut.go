@@ -52,6 +52,8 @@ type cut struct {
 	// tasks wait for this cut. They share one continuation.
 	tasks        []Task
 	continuation gangpb.Continuation
+	// omitsRanks is set if the cut only lets files be published. No restart can use it, or go behind it.
+	omitsRanks bool
 	// planTime is the earliest end of cutDeferred.
 	planTime time.Time
 	// placementOperation is the coordinator's when the plan was requested, and canWait what that request said.
@@ -66,10 +68,11 @@ type cut struct {
 	freezeTime time.Time
 	wasHeld    bool
 	// These are set from cutResuming on. resumeAccount is the job's time account at resumeTime.
-	captured       results
-	followsOOMKill bool
-	resumeTime     time.Time
-	resumeAccount  *gangpb.TimeAccount
+	captured         results
+	followsOOMKill   bool
+	taskFailureCount uint64
+	resumeTime       time.Time
+	resumeAccount    *gangpb.TimeAccount
 	// localSaveHosts is set while those hosts run the first of two Save steps.
 	localSaveHosts []string
 	// checkpoint is set in cutCommitting.
@@ -90,6 +93,13 @@ func (c *Coordinator) startCut() {
 		}
 		t.tasks, t.continuation, c.checkpointTasks = append(t.tasks, task), task.Checkpoint.Continuation, c.checkpointTasks[1:]
 	}
+	c.beginCut(t)
+}
+
+// startDirectoryCut saves the job directory and the logs of ranks whose own state cannot be saved.
+func (c *Coordinator) startDirectoryCut() { c.beginCut(&cut{omitsRanks: true}) }
+
+func (c *Coordinator) beginCut(t *cut) {
 	c.beginOperation(t)
 	c.cut = t
 	t.advance(c)
@@ -144,7 +154,7 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 		t.phase = cutDeferred
 	case t.canWait && delay > 0:
 		t.phase, t.planTime = cutDeferred, c.now.Add(delay)
-	case len(presavingHosts) > 0 && t.presave == nil && !t.keepsRanksFrozen() && !c.isHeld():
+	case len(presavingHosts) > 0 && t.presave == nil && !t.omitsRanks && !t.keepsRanksFrozen() && !c.isHeld():
 		t.phase, t.presave = cutPresaving, &presave{startTime: c.now}
 		c.requireHosts(&t.operation, presavingHosts...)
 		step := &workerpb.Presave{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout())}
@@ -156,7 +166,9 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 			started.Numbers["presaved_bytes"] = float64(t.presave.storedBytes)
 		}
 		c.emit(started)
-		c.runStep(t, c.listHosts(), pauseTimeout, newFreezeCommand(nil))
+		freeze := newFreezeCommand(nil)
+		freeze.GetFreeze().OmitsRanks = t.omitsRanks
+		c.runStep(t, c.listHosts(), pauseTimeout, freeze)
 	}
 }
 
@@ -174,6 +186,7 @@ func (t *cut) completeStep(c *Coordinator, answers results) {
 	case cutCapturing:
 		t.phase, t.captured, t.resumeTime, t.resumeAccount = cutResuming, answers, c.now, c.ledger.ComputeAccount()
 		t.followsOOMKill = c.job.Checkpoint.GetFollowsOomKill() || slices.ContainsFunc(answers, (*workerpb.Result).GetFollowsOomKill)
+		t.taskFailureCount = answers.countTaskFailures()
 		c.mitigator.RecordPause(t.freezeTime, t.resumeTime)
 		if t.keepsRanksFrozen() {
 			t.save(c)
@@ -232,12 +245,16 @@ func (c *Coordinator) verifyStreams(owner protocol, captured results) bool {
 }
 
 func (t *cut) commit(c *Coordinator, saved results) {
-	checkpoint, err := c.assembleCheckpoint(t.number, saved, len(c.job.Ranks))
+	rankCount := len(c.job.Ranks)
+	if t.omitsRanks {
+		rankCount = 0
+	}
+	checkpoint, err := c.assembleCheckpoint(t.number, saved, rankCount)
 	if err != nil {
 		c.failOperation(t, stepfailure.New(workerpb.Broken, err))
 		return
 	}
-	checkpoint.CutTime, checkpoint.FollowsOomKill = timestamppb.New(t.freezeTime), t.followsOOMKill
+	checkpoint.CutTime, checkpoint.FollowsOomKill, checkpoint.TaskFailureCount = timestamppb.New(t.freezeTime), t.followsOOMKill, t.taskFailureCount
 	c.markIfStalled(checkpoint, t.freezeTime)
 	checkpoint.Pause = durationpb.New(t.resumeTime.Sub(t.freezeTime))
 	if t.presave != nil {
@@ -247,7 +264,11 @@ func (t *cut) commit(c *Coordinator, saved results) {
 		checkpoint.TimeAccount = t.resumeAccount
 	}
 	t.phase, t.checkpoint = cutCommitting, checkpoint
-	c.askLeader(t, &gangpb.CommitCheckpointRequest{Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: t.continuation})
+	request := &gangpb.CommitCheckpointRequest{Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: t.continuation}
+	if t.omitsRanks {
+		request.Result, c.ending.hasStopCut = c.ending.result, false
+	}
+	c.askLeader(t, request)
 }
 
 func (t *cut) recordCommit(c *Coordinator) {
@@ -278,6 +299,11 @@ func (t *cut) end(c *Coordinator, cause error) {
 		return
 	}
 	checkpoint, duration := t.checkpoint, c.now.Sub(t.freezeTime)
+	if t.omitsRanks {
+		c.recordCommittedCut(duration)
+		c.recordCutCost(checkpoint, duration)
+		return
+	}
 	if t.presave != nil {
 		duration = c.now.Sub(t.presave.startTime)
 	}

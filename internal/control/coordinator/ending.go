@@ -60,6 +60,10 @@ type ending struct {
 	// result is set from endDecided on.
 	result      *gangpb.JobResult
 	gracePeriod time.Duration
+	// graceEndTime is set once the grace period has begun.
+	graceEndTime time.Time
+	// taskFailureCount is that of the answers to Stop.
+	taskFailureCount uint64
 	// outputHosts have parts of the job directory. They are known from endStopped on.
 	outputHosts []string
 	saveCount   int
@@ -196,14 +200,14 @@ func (c *Coordinator) advanceEnding() {
 	if e.result == nil {
 		return
 	}
-	c.interruptOperations()
+	c.interruptForEnding()
 	switch {
 	case !c.isIdle():
 	case c.phase == jobOpening || !c.isRunning() && len(c.job.Checkpoint.GetRanks()) > 0:
 		// A commit would replace a checkpoint that may be restorable once the cause is removed.
 		c.endWithoutSaving(e.result)
 	case e.phase == endDecided:
-		c.stopRanks()
+		c.advanceStop()
 	case !c.now.Before(c.schedule.retryTime):
 		c.saveOutput()
 	}

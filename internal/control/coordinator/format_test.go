@@ -42,6 +42,7 @@ func formatRequest(message proto.Message) string {
 	case *workerpb.Command:
 		appendIf(request.GetPause() == nil, "operation=%d", request.Operation)
 		appendIf(request.GetPause() != nil, "is_paused=%t", request.GetPause().GetIsPaused())
+		appendIf(request.GetFreeze().GetOmitsRanks(), "omits_ranks")
 		appendIf(request.GetFinish() != nil && request.SavedOperation == request.Operation, "committed")
 		appendIf(request.GetReceive().GetFinal(), "final work_at_risk=%v", request.GetReceive().GetWorkAtRisk().GetSinceSavedCut().AsDuration())
 	case *gangpb.PlanCheckpointRequest:

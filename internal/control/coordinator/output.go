@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
@@ -23,41 +22,6 @@ const (
 	// isolatedFinalSavePeriod replaces it while this host cannot reach replica hosts that the leader can.
 	isolatedFinalSavePeriod = 2 * time.Minute
 )
-
-// stop is the operation that ends the ranks. It has one step, and its failure restarts the job.
-type stop struct{ operation }
-
-func (c *Coordinator) stopRanks() {
-	s := &stop{}
-	c.beginOperation(s)
-	step := &workerpb.Stop{GracePeriod: durationpb.New(c.ending.gracePeriod)}
-	c.runStep(s, c.listHosts(), pauseTimeout, &workerpb.Command{Step: &workerpb.Command_Stop{Stop: step}})
-}
-
-func (*stop) String() string { return "stop" }
-
-func (*stop) isInterruptible() bool { return false }
-
-func (s *stop) completeStep(c *Coordinator, answers results) {
-	c.ending.outputHosts = []string{c.job.Coordinator}
-	for index, host := range c.listHosts() {
-		if failure := answers[index].ProgramFailure; failure != nil && c.ending.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED {
-			c.ending.result = buildFailedResult(failure)
-		}
-		if answers[index].HasDirectoryVolume && host != c.job.Coordinator {
-			c.ending.outputHosts = append(c.ending.outputHosts, host)
-		}
-	}
-	c.ending.phase, c.schedule.abortCount, c.schedule.retryTime = endStopped, 0, time.Time{}
-	c.endOperation(s, nil)
-	c.saveOutput()
-}
-
-func (*stop) end(c *Coordinator, cause error) {
-	if cause != nil && !c.isOver() {
-		c.restartAfter(cause)
-	}
-}
 
 // outputSave is the operation that commits the job directory and the logs together with the job's
 // result. It is a cut without ranks, so it skips the phases that freeze and resume them.
@@ -102,7 +66,7 @@ func (o *outputSave) completeStep(c *Coordinator, answers results) {
 		c.failOperation(o, stepfailure.New(workerpb.Broken, err))
 		return
 	}
-	o.phase = cutCommitting
+	o.phase, checkpoint.TaskFailureCount = cutCommitting, c.ending.taskFailureCount
 	c.askLeader(o, &gangpb.CommitCheckpointRequest{
 		Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: gangpb.Continuation_CONTINUATION_END, Result: c.ending.result,
 	})

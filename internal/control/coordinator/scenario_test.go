@@ -273,7 +273,7 @@ func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
 			result.Images = []*workerpb.RankImage{{Rank: uint32(rank), Image: &gangpb.SavedImage{}}}
 			result.WorkAtRisk = &workerpb.WorkAtRisk{SinceSavedCut: durationpb.New(time.Duration(rank+1) * time.Second)}
 		}
-		s.isStopped = s.isStopped || message.GetStop() != nil
+		s.isStopped = s.isStopped || message.GetStop() != nil || message.GetFreeze().GetOmitsRanks()
 		return result
 	default:
 		return nil

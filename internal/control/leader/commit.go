@@ -33,10 +33,11 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint())); err != nil {
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
-	j.retainPreOOMCheckpoint(request.GetCheckpoint())
+	j.retainPreFailureCheckpoint(request.GetCheckpoint())
 	j.retainPreStallCheckpoint(request.GetCheckpoint())
-	j.RetainedCheckpoint = nil
-	if request.GetCheckpoint().IsOutput() {
+	if !request.GetCheckpoint().IsOutput() {
+		j.RetainedCheckpoint = nil
+	} else if !j.GetCheckpoint().IsOutput() {
 		j.RetainedCheckpoint = j.GetCheckpoint()
 	}
 	c.setCheckpoint(j, request.GetCheckpoint())
@@ -93,6 +94,8 @@ func validateSuccession(j *job, request *gangpb.CommitCheckpointRequest) error {
 	current, proposed := j.GetCheckpoint(), request.GetCheckpoint()
 	generation := proposed.GetGeneration()
 	isEnd := request.GetContinuation() == gangpb.Continuation_CONTINUATION_END
+	// A job that is stopping saves its directory alone, so that the files before its last messages are published.
+	hasResult := isEnd || request.GetContinuation() == gangpb.Continuation_CONTINUATION_RUN && request.GetResult() != nil
 	switch rankCount := len(proposed.GetRanks()); {
 	case j.isBatch() && (!isEnd || rankCount != 0):
 		return errors.New("a batch job saves only its output")
@@ -102,11 +105,11 @@ func validateSuccession(j *job, request *gangpb.CommitCheckpointRequest) error {
 		return fmt.Errorf("generation %d.%d is not a new one of incarnation %d", generation.GetIncarnation(), generation.GetOperation(), j.GetIncarnation())
 	case generation.Compare(j.record.GetAbortedGeneration()) <= 0:
 		return fmt.Errorf("operation %d was aborted", generation.GetOperation())
-	case rankCount != len(j.GetRanks()) && (!isEnd || rankCount != 0):
+	case rankCount != len(j.GetRanks()) && (!hasResult || rankCount != 0):
 		return fmt.Errorf("it has %d rank images, expected %d", rankCount, len(j.GetRanks()))
 	case proposed.GetLogs() == nil:
 		return errors.New("it has no image of the logs")
-	case isEnd && !request.GetResult().GetState().IsFinal():
+	case hasResult && !request.GetResult().GetState().IsFinal():
 		return fmt.Errorf("state %s of its result is not final", request.GetResult().GetState().FormatName())
 	case gangpb.Continuation_name[int32(request.GetContinuation())] == "":
 		return fmt.Errorf("continuation %d is unknown", request.GetContinuation())
@@ -160,6 +163,10 @@ func (c *Core) continueJob(j *job, request *gangpb.CommitCheckpointRequest) {
 	case !continuation.EndsIncarnation():
 		if continuation == gangpb.Continuation_CONTINUATION_STOP {
 			j.record.StopCutIncarnation = j.GetIncarnation()
+		}
+		if request.GetResult() != nil && j.GetStopRequest() == nil {
+			// It cannot restart any more, so a fault ends it with this result.
+			j.StopRequest, j.stopRequestedAt = request.GetResult(), c.uptime
 		}
 		c.saveJob(j, events...)
 	case continuation == gangpb.Continuation_CONTINUATION_END:

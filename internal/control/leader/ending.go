@@ -69,6 +69,8 @@ func (c *Core) adviseResumption(j *job, result *gangpb.JobResult) string {
 		return ""
 	case result.GetCause().GetKind() == gangpb.CauseMemoryLimit:
 		return fmt.Sprintf("`gang resume %s --memory-per-rank SIZE` continues it", j.GetId())
+	case j.resumesBeforeFailure(result.GetCause()):
+		return fmt.Sprintf("`gang resume %s` continues it from checkpoint %d, before a task failed, unless --newest is given", j.GetId(), j.GetPreOomCheckpoint().GetId())
 	case result.GetCause().GetKind() == gangpb.CauseStalled && j.explainPreStallRefusal() == "":
 		return fmt.Sprintf("`gang resume %s --before-stall` continues it from checkpoint %d", j.GetId(), j.GetPreStallCheckpoint().GetId())
 	case isLimited && remaining == 0:
@@ -96,7 +98,7 @@ func (j *job) isRepeatingStop() bool {
 func (j *job) canRepeatStop() bool {
 	request := j.GetStopRequest()
 	hasStopCut := request.GetIsRepeated() || j.record.GetStopCutIncarnation() == j.GetIncarnation()
-	return request != nil && !request.GetIsForced() && hasStopCut && j.record.GetFailureCount() < MaxFailureCount
+	return request != nil && !request.GetIsForced() && hasStopCut && !j.GetCheckpoint().IsOutput() && j.record.GetFailureCount() < MaxFailureCount
 }
 
 // stopJob ends the job with result: through its coordinator, which can save the output, if it has one.
@@ -170,7 +172,7 @@ func (c *Core) EndJob(caller string, request *gangpb.EndJobRequest) error {
 
 // getResumePoint returns the saved state from which the job would run next, or nil if it has none.
 func (j *job) getResumePoint() *gangpb.Checkpoint {
-	if j.resumesBeforeOOMKill() {
+	if j.resumesBeforeFailure(j.GetCause()) {
 		return j.GetPreOomCheckpoint()
 	}
 	if j.GetCheckpoint().IsOutput() {

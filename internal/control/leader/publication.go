@@ -40,10 +40,8 @@ func validatePublication(spec *gangpb.JobSpec) error {
 	return nil
 }
 
-// needsPublication is false for a resumed job until its next commit, because its directory has a later state.
-func (j *job) needsPublication() bool {
-	return j.GetCheckpoint().GetId() > j.GetPublication().GetCheckpointId() && j.MayPublish() &&
-		!j.GetState().IsFinal() && j.GetRetainedCheckpoint() == nil && !j.predatesRestore(j.GetCheckpoint().GetGeneration())
+func (j *job) needsPublicationByHost() bool {
+	return j.NeedsPublication() && !j.IsPublishedByClient() && !j.predatesRestore(j.GetCheckpoint().GetGeneration())
 }
 
 // publishCheckpoints has hosts write the published files of the newest checkpoints, one checkpoint of a job at a time. No commit waits for that.
@@ -51,7 +49,7 @@ func (d *deliverer) publishCheckpoints() {
 	for _, j := range d.jobs {
 		task := &j.publication.hostTask
 		switch {
-		case !j.needsPublication():
+		case !j.needsPublicationByHost():
 			d.tasks.cancelTask(task)
 		case d.tasks.isTaskIdle(task) && d.hasReached(task.retryAt) && d.findUnreachableDirectoryImage(j) == nil:
 			task.queue = "publications of " + j.GetOwner().GetName()
@@ -66,14 +64,11 @@ func (d *deliverer) publishCheckpoints() {
 
 func (d *deliverer) startPublication(j *job, target *host) {
 	view, previous := d.core.buildTaskView(j), j.GetPublication()
-	request := &gangpb.DeliverOutputRequest{Job: view, UnwrittenAncestors: d.listUnwrittenAncestors(j)}
+	request := &gangpb.DeliverOutputRequest{Job: view, UnwrittenAncestors: d.listUnwrittenAncestors(j), PublishesOpenFiles: j.PublishesOpenFiles()}
 	view.Publication = &gangpb.Publication{Sequence: previous.GetSequence(), CheckpointId: previous.GetCheckpointId()}
 	if earlier := j.GetPreOomCheckpoint(); earlier != nil {
 		// A resume may go back to it.
 		view.PreOomCheckpoint = &gangpb.Checkpoint{CutTime: earlier.GetCutTime()}
-	}
-	if since := previous.GetBlockedTime(); since != nil {
-		request.PublishesOpenFiles = view.GetCheckpoint().GetCutTime().AsTime().Sub(since.AsTime()) >= gangpb.MaxPublicationBlockTime
 	}
 	j.publication.checkpointID = view.GetCheckpoint().GetId()
 	requeueTime := j.GetRequeueTime()
@@ -90,7 +85,27 @@ func (d *deliverer) completePublication(j *job, target *host, checkpoint *gangpb
 		d.handlePublicationError(j, target, result.Err)
 		return
 	}
-	previous, written := j.GetPublication(), result.Delivery
+	d.recordPublication(j, target.name, checkpoint, result.Delivery)
+}
+
+// confirmClientPublication ignores a publication that is outdated.
+func (d *deliverer) confirmClientPublication(j *job, checkpointID uint64, written *gangpb.ClientPublication) {
+	isNew := checkpointID > j.GetPublication().GetCheckpointId() && checkpointID <= j.GetCheckpoint().GetId()
+	if isNew && j.IsPublishedByClient() && !j.GetState().IsFinal() && proto.Equal(j.GetRequeueTime(), written.GetRequeueTime()) {
+		checkpoint := &gangpb.Checkpoint{Id: checkpointID, CutTime: written.GetCutTime(), CommitTime: j.GetCheckpoint().GetCommitTime()}
+		d.recordPublication(j, "", checkpoint, &gangpb.DeliverOutputResponse{
+			FileCount: written.GetFileCount(), SizeBytes: written.GetSizeBytes(), Warnings: written.GetWarnings(), IsPartial: len(written.GetWarnings()) > 0,
+			PublishedSequence: written.GetPublishedSequence(), BlockingPath: written.GetBlockingPath(),
+		})
+	}
+}
+
+// recordPublication takes an empty hostName for a client.
+func (d *deliverer) recordPublication(j *job, hostName string, checkpoint *gangpb.Checkpoint, written *gangpb.DeliverOutputResponse) {
+	previous, writer := j.GetPublication(), "the client"
+	if hostName != "" {
+		writer = "host " + hostName
+	}
 	j.publication = publicationTask{}
 	j.Publication = &gangpb.Publication{
 		CheckpointId: checkpoint.GetId(), Sequence: written.GetPublishedSequence(), IsPartial: previous.GetIsPartial() || written.GetIsPartial(),
@@ -107,8 +122,8 @@ func (d *deliverer) completePublication(j *job, target *host, checkpoint *gangpb
 		return
 	}
 	d.core.saveJob(j, &gangpb.Event{
-		Type: gangpb.EventOutputPublished, Host: target.name,
-		Message: fmt.Sprintf("host %s published %s of checkpoint %d of %s", target.name, humanize.IBytes(written.GetSizeBytes()), checkpoint.GetId(), j.formatReference()),
+		Type: gangpb.EventOutputPublished, Host: hostName,
+		Message: fmt.Sprintf("%s published %s of checkpoint %d of %s", writer, humanize.IBytes(written.GetSizeBytes()), checkpoint.GetId(), j.formatReference()),
 		Numbers: map[string]float64{
 			"checkpoint": float64(checkpoint.GetId()), "file_count": float64(written.GetFileCount()), "size_bytes": float64(written.GetSizeBytes()),
 			"warning_count": float64(len(written.GetWarnings())), "delay_seconds": d.now.Sub(checkpoint.GetCommitTime().AsTime()).Seconds(),

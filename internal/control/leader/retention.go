@@ -29,6 +29,10 @@ const (
 // ConfirmOutput implements gangpb.ClusterServer.ConfirmOutput.
 func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputRequest) error {
 	j, err := c.findOwnJob(caller, request.GetJob())
+	if err == nil && request.GetPublication() != nil {
+		c.delivery.confirmClientPublication(j, request.GetCheckpointId(), request.GetPublication())
+		return nil
+	}
 	if err != nil || j.GetCheckpoint().GetId() != request.GetCheckpointId() {
 		return err
 	}

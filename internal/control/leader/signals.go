@@ -84,7 +84,11 @@ func (c *Core) estimateRankRunTime(j *job) time.Duration {
 // pruneSignals drops the signals that every rank's image includes. Of a job that has ended, it keeps the
 // others for ResumeJob, unless one of them may have made a rank fail and would do so again.
 func (j *job) pruneSignals() {
-	if images := cmp.Or(j.GetPreOomCheckpoint(), j.GetPreStallCheckpoint(), j.GetCheckpoint()).GetRanks(); len(images) > 0 && len(j.GetSignals()) > 0 {
+	var beforeOOMKill *gangpb.Checkpoint
+	if j.GetCheckpoint().GetFollowsOomKill() || j.GetRetainedCheckpoint().GetFollowsOomKill() {
+		beforeOOMKill = j.GetPreOomCheckpoint()
+	}
+	if images := cmp.Or(beforeOOMKill, j.GetPreStallCheckpoint(), j.GetCheckpoint()).GetRanks(); len(images) > 0 && len(j.GetSignals()) > 0 {
 		oldest := slices.MinFunc(images, func(a, b *gangpb.SavedImage) int { return cmp.Compare(a.GetSignalSequence(), b.GetSignalSequence()) })
 		j.Signals = slices.DeleteFunc(j.Signals, func(signal *gangpb.JobSignal) bool { return signal.GetSequence() <= oldest.GetSignalSequence() })
 	}

@@ -27,7 +27,7 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkUpdatable(j, request.GetResume()), checkResumptionBeforeStall(j, request)); err != nil {
+	if err := cmp.Or(checkUpdatable(j, request.GetResume()), checkResumptionBeforeStall(j, request), checkResumptionBeforeFailure(j, request)); err != nil {
 		return err
 	}
 	if j.GetAwaitsDependencies() && j.GetState().IsFinal() {
@@ -62,7 +62,12 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 	}
 	j.Spec, j.record.HasAdminPriority = spec, hasAdminPriority
 	if isResumed {
-		c.requeueJob(j)
+		if request.IsBeforeFailure != nil && !request.GetIsBeforeFailure() {
+			j.PreOomCheckpoint = nil
+		}
+		if c.requeueJob(j); request.GetIsBeforeFailure() && j.GetPreOomCheckpoint() != nil {
+			j.revertToPreFailureCheckpoint()
+		}
 	}
 	if request.GetIsBeforeStall() && j.GetPreStallCheckpoint() != nil {
 		j.revertToPreStallCheckpoint()
@@ -154,8 +159,8 @@ func (c *Core) requeueJob(j *job) {
 	if j.GetCheckpoint().IsOutput() {
 		j.exchangeCheckpoints()
 	}
-	if j.resumesBeforeOOMKill() {
-		j.revertToPreOOMCheckpoint()
+	if j.resumesBeforeFailure(j.GetCause()) {
+		j.revertToPreFailureCheckpoint()
 	}
 	if j.isBatch() {
 		// It starts over from its input.

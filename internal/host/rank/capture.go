@@ -47,7 +47,8 @@ type snapshot struct {
 	state     *rankpb.State
 	libraries *rankpb.Libraries
 	// machine is nil for a rank that has exited.
-	machine *vm.Snapshot
+	machine          *vm.Snapshot
+	taskFailureCount uint64
 }
 
 // BeginCapture implements worker.Rank.
@@ -123,6 +124,8 @@ func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer spars
 		m := r.members[index]
 		state.MpiPhase = int32(m.waits.getPhase(m.timing.ReadCallState()))
 		state.ExitCode, state.WasOomKilled = r.getExitCode(m), r.wasOOMKilled(m)
+		state.TaskFailureCount = m.countRecordedTaskFailures()
+		saved.taskFailureCount += r.countFrozenTaskFailures(m)
 		tasks.Go(func() error { return m.channels.capture(ctx, r.ctx, files, state) })
 	}
 	tasks.Go(func() (err error) {

@@ -136,7 +136,7 @@ func (r *Rank) markStopping() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.stopping = true
-	if r.machine != nil {
+	if r.machine != nil && !r.hasExited() {
 		r.endpoint.GetOutbound().Stop()
 	}
 }

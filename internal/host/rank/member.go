@@ -29,6 +29,8 @@ type member struct {
 	waits            waitTracker
 	// memoryBytes is the anonymous memory of the rank's processes.
 	memoryBytes atomic.Uint64
+	// earlierTaskFailureCount comes from the image from which the rank was restored.
+	earlierTaskFailureCount atomic.Uint64
 
 	// exited is closed when status is set, and aborted when abortCode is.
 	exited, aborted chan struct{}

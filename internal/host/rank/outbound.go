@@ -2,14 +2,10 @@ package rank
 
 import (
 	"context"
-	"time"
 
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
-
-// failureFlushTimeout is how long the bytes of a rank that has failed may take. No cut can publish its files any more.
-const failureFlushTimeout = 2 * time.Second
 
 func (c *sharedClient) callGateway(ctx context.Context, request *vnetpb.GatewayRequest) (response *vnetpb.GatewayResponse, err error) {
 	err = c.call(ctx, func(client workerpb.SharedClient) (err error) {
@@ -20,10 +16,28 @@ func (c *sharedClient) callGateway(ctx context.Context, request *vnetpb.GatewayR
 }
 
 // WithholdsExit implements worker.ExitWithholder. It keeps the job from ending before the last bytes of the VM are sent.
-// These may wait for a cut, in which the VM takes part as one that has exited.
+// These may wait for a cut, in which the VM takes part as one that has exited. Those of a rank that has failed are sent while the job stops.
 func (r *Rank) WithholdsExit(exit *workerpb.RankExit) bool {
-	if r.isStopping() || exit.Abnormal && time.Since(exit.Time.AsTime()) > failureFlushTimeout {
+	return !r.isStopping() && !exit.Abnormal && !r.endpoint.GetOutbound().IsFlushed() // A VM that has an exit has its endpoint.
+}
+
+// HasUnsentBytes implements worker.Sender.
+func (r *Rank) HasUnsentBytes() bool { return r.hasExited() && !r.endpoint.GetOutbound().IsFlushed() }
+
+// FlushFiles implements worker.Sender.
+func (r *Rank) FlushFiles(ctx context.Context) error {
+	if r.frozen == nil {
+		return nil
+	}
+	defer context.AfterFunc(ctx, r.mount.AbandonWritebacks)()
+	return r.mount.Flush(ctx)
+}
+
+func (r *Rank) hasExited() bool {
+	select {
+	case <-r.exited:
+		return true
+	default:
 		return false
 	}
-	return !r.endpoint.GetOutbound().IsFlushed() // A VM that has an exit has its endpoint.
 }

@@ -142,6 +142,7 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 		r.mu.Lock()
 		m.hadOOMKill = state.WasOomKilled
 		r.mu.Unlock()
+		m.earlierTaskFailureCount.Store(state.TaskFailureCount)
 		m.waits.restoredPhase.Store(state.MpiPhase)
 		if state.ExitCode != nil {
 			r.setPID(m, 0)

@@ -29,6 +29,7 @@ const (
 // server starts the tasks of one slot.
 type server struct {
 	timingPath string
+	failureMu  sync.Mutex
 	// stopped is closed when the connection from slot 0 has ended.
 	stopped  chan struct{}
 	stopOnce sync.Once

@@ -47,7 +47,7 @@ func (s *server) runTask(conn *connection, spec *taskSpec) {
 	if startError != nil {
 		t.report(taskReport{Exit: &taskExit{Code: getStartExitCode(startError), StartError: fmt.Sprintf("cannot execute %s: %v", spec.Arguments[0], startError)}})
 	} else {
-		t.wait(spec.KillsLeftovers)
+		t.wait(s, spec.KillsLeftovers)
 		guest.WithdrawTimings(s.timingPath)
 	}
 	t.report(taskReport{IsLast: true})
@@ -141,12 +141,12 @@ func (t *task) signal(signal syscall.Signal) {
 }
 
 // wait reports a failure at once. A success counts only when the streams are closed, because MPI may run in the background.
-func (t *task) wait(killsLeftovers bool) {
+func (t *task) wait(s *server, killsLeftovers bool) {
 	var forwarders sync.WaitGroup
 	for index := range t.outputs {
 		forwarders.Go(func() { t.forwardOutput(index) })
 	}
-	status := waitForProcess(t.pid)
+	status := s.reapTask(t.pid)
 	if status != 0 {
 		t.report(taskReport{Exit: t.pmi.describeExit(status)})
 	}

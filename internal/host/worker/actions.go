@@ -168,10 +168,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 		j.waitForExits(current.ctx, command.GetStop().GracePeriod.AsDuration())
 		return nil
 	case sequencer.KillRanks:
-		err := j.killRanks(current, command.GetStop())
-		result.HasDirectoryVolume = j.volume != nil && !j.volume.IsEmpty()
-		result.ProgramFailure = j.findProgramFailure()
-		return err
+		return j.killRanks(current, command.GetStop(), result)
 	default:
 		return fmt.Errorf("%v has no implementation", action)
 	}

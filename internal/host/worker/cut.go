@@ -26,6 +26,9 @@ func (j *job) beginCapture(current *operation, step *workerpb.Freeze) error {
 		if err := j.checkNoDetachedSave(); err != nil {
 			return err
 		}
+		if current.omitsRanks = step.OmitsRanks; current.omitsRanks {
+			return forEachMember(current.ctx, members, func(ctx context.Context, m *member) error { return m.flushFiles(ctx) })
+		}
 		current.beginCheckpointSeries(members)
 	}
 	for _, m := range members {
@@ -58,7 +61,7 @@ func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.R
 			return err
 		}
 	}
-	if j.stopped {
+	if j.stopped || current.omitsRanks {
 		return nil
 	}
 	err := forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error {
@@ -73,6 +76,7 @@ func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.R
 		if observer, ok := snapshot.(OOMObserver); ok && observer.FollowsOOMKill() {
 			current.update(func() { result.FollowsOomKill = true })
 		}
+		current.update(func() { result.TaskFailureCount += countTaskFailures(snapshot) })
 		series := current.series[m.index]
 		series.images.snapshot = snapshot
 		if current.isCut() {
@@ -114,7 +118,7 @@ func (j *job) saveImages(current *operation, step *workerpb.Save, result *worker
 		replica := step.Plan.DirectoryReplica
 		saver.start("job directory", j.shared.directoryImages, replica, func(image *gangpb.SavedImage) { result.Directory = image })
 		saver.start("logs", j.shared.logImages, replica, func(image *gangpb.SavedImage) { result.Logs = image })
-		if archiver := j.shared.hostFiles; !j.stopped {
+		if archiver := j.shared.hostFiles; !j.stopped && !current.omitsRanks {
 			archiver.images.snapshot = &archiveSnapshot{archiver: archiver, save: step}
 			saver.start("host files", archiver.images, replica, func(image *gangpb.SavedImage) { result.HostFiles = image })
 		}

@@ -35,6 +35,8 @@ func (h *Host) CheckIntegrity(_ context.Context, target *gangpb.JobIncarnation) 
 	group, failure := j.group, j.failure
 	j.mu.Unlock()
 	switch {
+	case j.stop.hasBegun.Load():
+		return &emptypb.Empty{}, nil
 	case failure != nil:
 		return nil, failure
 	case slices.ContainsFunc(j.listMembers(), func(m *member) bool { return m.GetExit().GetUnexplainedKill() }):

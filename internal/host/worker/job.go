@@ -48,6 +48,7 @@ func (m *member) close() {
 
 // job is one incarnation's part on this host.
 type job struct {
+	stop                   stopState
 	isSignalRetryScheduled atomic.Bool
 
 	config      *Config
@@ -225,6 +226,9 @@ func (j *job) listMembers() []*member {
 }
 
 func (j *job) signalRanks(signal syscall.Signal) {
+	if signal == syscall.SIGKILL {
+		j.stop.isForced.Store(true)
+	}
 	for _, m := range j.listMembers() {
 		m.Signal(signal)
 	}

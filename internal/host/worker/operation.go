@@ -23,6 +23,8 @@ type operation struct {
 
 	// movingRanks is empty in a cut.
 	movingRanks []int
+	// omitsRanks is that of workerpb.Freeze.
+	omitsRanks bool
 	// series holds, by index, the ranks of which the operation takes images.
 	series map[int]*rankSeries
 	// probeReference names the image that a migration's source serves for Probe.

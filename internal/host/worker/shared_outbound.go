@@ -36,3 +36,23 @@ func (m *member) withholdsExit(exit *workerpb.RankExit) bool {
 	withholder, ok := m.Rank.(ExitWithholder)
 	return ok && withholder.WithholdsExit(exit)
 }
+
+// Sender is a Rank whose outbound bytes may wait for a cut that omits the ranks.
+type Sender interface {
+	// HasUnsentBytes is false unless the rank has exited on its own. It may be called at any time.
+	HasUnsentBytes() bool
+	// FlushFiles takes the place of BeginCapture in such a cut.
+	FlushFiles(ctx context.Context) error
+}
+
+func (m *member) hasUnsentBytes() bool {
+	sender, ok := m.Rank.(Sender)
+	return ok && sender.HasUnsentBytes()
+}
+
+func (m *member) flushFiles(ctx context.Context) error {
+	if sender, ok := m.Rank.(Sender); ok {
+		return sender.FlushFiles(ctx)
+	}
+	return nil
+}

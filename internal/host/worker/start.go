@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,9 +18,6 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
-
-// exitPollInterval is how often Stop checks whether the ranks have obeyed SIGTERM.
-const exitPollInterval = 10 * time.Millisecond
 
 func (j *job) prepareRanks(current *operation, description *gangpb.Job, times *gangpb.PrepareTimes) error {
 	startTime := time.Now()
@@ -180,56 +176,4 @@ func listPIDs(members []*member) map[uint32]int32 {
 		maps.Copy(pids, m.ListPIDs())
 	}
 	return pids
-}
-
-// checkUnbroken fails if the ranks' exits may be the consequences of a fault.
-func (j *job) checkUnbroken() error {
-	if failure := j.getFailure(); failure.GetKind() == workerpb.Broken {
-		return failure
-	}
-	return nil
-}
-
-func (j *job) terminateRanks() error {
-	err := j.checkUnbroken()
-	if err == nil {
-		j.signalRanks(syscall.SIGTERM)
-	}
-	return err
-}
-
-func (j *job) killRanks(current *operation, step *workerpb.Stop) error {
-	// After SIGTERM the result does not depend on the streams, which ranks on other hosts may have reset by obeying it.
-	if step.GracePeriod.AsDuration() <= 0 {
-		err := j.checkUnbroken()
-		if err == nil && j.group != nil {
-			err = j.waitForStreamCheck(current.ctx)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	j.stopped = true
-	j.outsideWrites.close()
-	return forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error { return m.Stop(ctx) })
-}
-
-// findProgramFailure returns the value of workerpb.Result.ProgramFailure.
-func (j *job) findProgramFailure() *workerpb.Failure {
-	if j.shared != nil {
-		if err := j.shared.files.CheckPipes(); err != nil {
-			return stepfailure.New(workerpb.Fatal, err)
-		}
-	}
-	return nil
-}
-
-func (j *job) waitForExits(ctx context.Context, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for _, m := range j.listMembers() {
-		for m.IsRunning() && ctx.Err() == nil {
-			time.Sleep(exitPollInterval)
-		}
-	}
 }

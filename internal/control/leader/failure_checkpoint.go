@@ -1,0 +1,61 @@
+package leader
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// A script may go on for any time after a step's task has failed, or the kernel has killed one of its programs at the memory
+// limit, and fail only then. It may also tolerate that. So the job keeps saving checkpoints, and also keeps the last one from
+// before the failure, in Job.pre_oom_checkpoint.
+
+// A failure within failureMergeIntervalCount checkpoint intervals of the kept checkpoint may be a consequence of the earlier
+// failure, as in a clean-up step, and does not replace that checkpoint.
+const failureMergeIntervalCount = 2
+
+// retainPreFailureCheckpoint precedes the commit of next.
+func (j *job) retainPreFailureCheckpoint(next *gangpb.Checkpoint) {
+	current, kept := j.GetCheckpoint(), j.GetPreOomCheckpoint()
+	followsFailure := next.GetFollowsOomKill() || next.GetTaskFailureCount() > current.GetTaskFailureCount()
+	sinceKept := current.GetTimeAccount().GetRunTime() - kept.GetTimeAccount().GetRunTime()
+	switch {
+	case !followsFailure || current.GetFollowsOomKill() || current.IsOutput():
+	case isRestorable(kept) && sinceKept <= failureMergeIntervalCount*j.GetSpec().GetCheckpointInterval().AsDuration():
+	case next.IsOutput():
+		j.PreOomCheckpoint = nil // The job retains current anyway.
+	default:
+		j.PreOomCheckpoint = current
+	}
+	if proto.Size(j.GetPreOomCheckpoint())+proto.Size(next) > maxCheckpointBytes {
+		j.PreOomCheckpoint = nil // The record would exceed an etcd request.
+	}
+}
+
+// resumesBeforeFailure reports whether a job that has ended with cause may have done so because of a failure that its later checkpoints include.
+func (j *job) resumesBeforeFailure(cause *gangpb.Cause) bool {
+	kept := j.GetPreOomCheckpoint()
+	followsTaskFailure := max(j.GetCheckpoint().GetTaskFailureCount(), j.GetRetainedCheckpoint().GetTaskFailureCount()) > kept.GetTaskFailureCount()
+	return (cause.GetKind() == gangpb.CauseMemoryLimit || cause.GetKind() == gangpb.CauseRankFailed && followsTaskFailure) && isRestorable(kept)
+}
+
+// checkResumptionBeforeFailure accepts a request without is_before_failure.
+func checkResumptionBeforeFailure(j *job, request *gangpb.UpdateJobRequest) error {
+	switch {
+	case request.IsBeforeFailure == nil:
+		return nil
+	case !request.GetResume() || request.GetIsBeforeStall():
+		return status.Error(codes.InvalidArgument, "is_before_failure requires resume, and excludes is_before_stall")
+	case request.GetIsBeforeFailure() && (!j.GetState().IsFinal() || !isRestorable(j.GetPreOomCheckpoint())):
+		return status.Errorf(codes.FailedPrecondition, "cannot resume job %s from before a failure: it has not ended, or keeps no such checkpoint", j.GetId())
+	}
+	return nil
+}
+
+// revertToPreFailureCheckpoint keeps the job's checkpoint ID, as exchangeCheckpoints does.
+func (j *job) revertToPreFailureCheckpoint() {
+	j.PreOomCheckpoint.Id = j.GetCheckpoint().GetId()
+	j.Checkpoint, j.PreOomCheckpoint, j.PreStallCheckpoint = j.GetPreOomCheckpoint(), nil, nil
+}

@@ -1,0 +1,34 @@
+package rank
+
+import (
+	"github.com/gang-cluster/gang/internal/host/step"
+)
+
+// countRecordedTaskFailures returns the failures that the slot's server has seen, also before a restore.
+func (m *member) countRecordedTaskFailures() uint64 {
+	return m.earlierTaskFailureCount.Load() + m.timing.CountTaskFailures()
+}
+
+// countFrozenTaskFailures includes a failure that the server has not seen yet, such as that of a model below a wrapper script.
+func (r *Rank) countFrozenTaskFailures(m *member) uint64 {
+	if !r.getSpec().RunsOnce {
+		return 0
+	}
+	count := m.countRecordedTaskFailures()
+	serverPID, mpiPID := int(r.ListPIDs()[uint32(m.rank)]), m.timing.GetMPIProcessID()
+	if mpiPID != 0 && !r.frozen.HasLiveProcess(mpiPID) || serverPID != 0 && step.HasUnreapedFailure(serverPID) {
+		count++
+	}
+	return count
+}
+
+// CountTaskFailures implements worker.TaskFailureCounter.
+func (r *Rank) CountTaskFailures() (count uint64) {
+	for _, m := range r.members {
+		count += m.countRecordedTaskFailures()
+	}
+	return count
+}
+
+// CountTaskFailures implements worker.TaskFailureCounter.
+func (s *snapshot) CountTaskFailures() uint64 { return s.taskFailureCount }
