@@ -82,3 +82,17 @@ Four alternating runs of each, on 4 CPUs at a load average of about 100:
 
 The snapshot looks each path up again instead of saving the number that the guest saw. Otherwise a file that was replaced since would get its
 predecessor's number at a restore, and a program that watches for the replacement would miss it.
+
+## Position-independent static programs, and more than 32,768 files
+
+A filter cannot tell such a program from the loader. Options:
+
+| Option | Verdict |
+|---|---|
+| Exempt the page offsets of the loader's calls | Address randomization keeps them, but a static glibc has the same function at the same alignment, so 1 in 256 programs would escape. Not built |
+| A second filter for that process | It cannot share the listener, and `SECCOMP_RET_TRACE` fails once a debugger takes over. Not built |
+| Stop such a process at every call | It slows each message. Not built |
+| **Notify every `stat` that the guest library has not marked** | Chosen. It also covers inline calls, such as Go's. The loader's calls are passed on without a stop, and [are repeated after `EINTR`](shared-tracer.md#modules-that-glibc-loads) |
+
+When the guest library's log is full, it leaves the call unmarked, and the agent records the file. Beyond 32,768 paths, a snapshot looks up those that were examined since the
+last one and 32,768 others in turn. So a replacement that the guest has not seen can be noticed a few checkpoints late, as one after the last checkpoint is never.

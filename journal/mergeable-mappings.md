@@ -24,5 +24,9 @@ The kernel's conditions for merging suggested three more causes. `testdata/resiz
 
 ## A new mapping beside a registered one
 
-Nothing can merge these, so the guest library acts after the `EFAULT`. If the range consists of anonymous mappings with equal permissions, it grows the last in place, or moves each
-with its own `mremap`. No page is copied, and a successful call costs nothing more. A static program and an inline call still get `EFAULT`.
+Nothing can merge these, so the call is completed after its `EFAULT`. If the range consists of anonymous mappings with equal permissions, the last grows in place, or each moves
+with its own `mremap`. No page is copied.
+
+The guest library did that at first, which missed static programs and inline calls. Now the agent does, by injected calls. The library replaces glibc's `mremap` and marks the call, so a
+successful one costs nothing more, also in `realloc`. It repeats a failed call without the mark. In a process that has used `MADV_FREE` it marks none, so the agent follows those pages.
+Not tracking the memory of static programs would also have kept their mappings mergeable, but each of their checkpoints would copy everything.

@@ -9,7 +9,6 @@ The README's known issues give the trigger, effect and test of each expected fai
 | An uploaded root, or a run directory outside a live base, that the host replaces | Its mount point is the host's own directory entry, so the mount detaches. That is detected, and the job restarts: [roots](roots.md) |
 | Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
 | [static-blocked-vfork-fails-job](blocked-vfork.md), `held-named-pipe-fails-job` | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
-| `static-pie-file-changes-identity` | Such a program lies where the loader does, and makes the same calls, so the filter cannot tell them apart. Notifying both would expose every `dlopen` to `EINTR`. A second filter for that process cannot share the listener, and with `SECCOMP_RET_TRACE` its calls would fail once a debugger takes over. Refusing its moves would fail the many programs that compare no inode numbers. None was built |
 | `direct-read-into-mapping-lost` | The kernel drops the pinned page before the agent gets the write, and shows no pins. Looking for a thread in `read` at that time misses a read that has just ended, and AIO. Removing `O_DIRECT` would change what a program reads from NFS. None was built |
 | A reset of a stream between ranks restarts the job | Linux discards its unsent bytes: [resumable connections](resumable-connections.md) |
 | A host that falls silent between a move's commit and `Place` restarts the job | [The source outlives its assignment by 5 s](suspicion-and-eviction.md#still-a-rollback). `TestOutageInEachStepOfAnOperation` asserts the restart |

@@ -80,3 +80,9 @@ After a restore the loader's `fstat` is notified, so a handler for `SIGCHLD` or 
 A batch job has no guest library, and its `rename` is notified if two roots share a file system. Preloading a library would miss static programs, so such a job gets the tracer without the rest of a VM.
 Starting `/bin/true` 1,000 times in such a job took 1,637, 1,360 and 1,283 ms, against 709, 782 and 681 ms before, alternately on four CPUs of a busy machine. In a moved rank it
 took 2,110-2,262 ms, against 2,067-2,356 ms. The reproducer's timer of 100 µs starved the traced process when the whole cluster shared one CPU, so it now arms the timer once for each call.
+
+## Modules that glibc loads
+
+`iconv_open`, NSS and the unwinder call the loader directly. Wrapping each of them would be a list without an end, and the debugger's hook `r_brk` runs only after the `fstat`.
+So the guest library patches the loader after all. It needs no symbol: it searches the code for `mov $NUMBER, %eax; syscall`, and replaces the move with a jump to a stub that repeats the
+call after `EINTR`. glibc 2.36 has one such site for `stat` and one for `mmap`. If either is not found, `dlopen` requests supervision as before.

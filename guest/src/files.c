@@ -1,6 +1,6 @@
 // The fast path of package fileview (internal/runtime/vm/fileview), which keeps file identities across a restore.
 //
-// In a restored VM, stat and getdents go to the agent. That is slow, and a signal can interrupt the
+// stat goes to the agent, and in a restored VM getdents too. That is slow, and a signal can interrupt the
 // wait with EINTR. These functions translate stat in the process, and repeat an interrupted call.
 // They replace the code of glibc's functions, because exported symbols would miss its internal calls,
 // such as those of fopen, opendir and glob. If that fails, the agent still translates every call.
@@ -92,24 +92,26 @@ static bool translate_statx(struct statx *status) {
   return is_translated;
 }
 
-static void record_status(uint64_t generation, long number, const long arguments[5], const void *status) {
+static bool record_status(uint64_t generation, long number, const long arguments[5], const void *status) {
   const struct statx *extended = status;
   const struct stat *plain = status;
   if (number == SYS_statx) {
-    record_examined_file(generation, makedev(extended->stx_dev_major, extended->stx_dev_minor), extended->stx_ino, arguments[0], (char *)arguments[1], arguments[2]);
-  } else {
-    record_examined_file(generation, plain->st_dev, plain->st_ino, arguments[0], number == SYS_fstat ? NULL : (char *)arguments[1], arguments[3]);
+    return record_examined_file(generation, makedev(extended->stx_dev_major, extended->stx_dev_minor), extended->stx_ino, arguments[0], (char *)arguments[1], arguments[2]);
   }
+  if (number == SYS_fstat) return record_examined_file(generation, plain->st_dev, plain->st_ino, arguments[0], NULL, 0);
+  return record_examined_file(generation, plain->st_dev, plain->st_ino, arguments[0], (char *)arguments[1], arguments[3]);
 }
 
-static int read_status(long number, const long arguments[5], void *status) {
+bool can_read_status(long number) { return table && table != MAP_FAILED && (number == SYS_statx || number == SYS_fstat || number == SYS_newfstatat); }
+
+int read_status(long number, const long arguments[5], void *status) {
   for (;;) {
     uint64_t generation = table->generation;
     long result = invoke_syscall(number, arguments, TRANSLATED_CALL_MARK);
     if (result != 0) return convert_to_errno(result);
-    record_status(generation, number, arguments, status);
+    bool is_recorded = record_status(generation, number, arguments, status);
     bool is_translated = generation == 0 || (number == SYS_statx ? translate_statx(status) : translate_stat(status));
-    if (!is_translated) return convert_to_errno(invoke_syscall(number, arguments, 0));
+    if (!is_recorded || !is_translated) return convert_to_errno(invoke_syscall(number, arguments, 0));
     __asm__ volatile("" ::: "memory");
     if (table->generation == generation) return 0;
   }
@@ -150,7 +152,7 @@ static const struct replacement {
     {"__xstat", "GLIBC_2.2.5", replace_xstat},   {"__lxstat", "GLIBC_2.2.5", replace_lxstat},
     {"__fxstat", "GLIBC_2.2.5", replace_fxstat}, {"__fxstatat", "GLIBC_2.4", replace_fxstatat},
     {"write", "GLIBC_2.2.5", replace_write},     {"writev", "GLIBC_2.2.5", replace_writev},
-    {"clone", "GLIBC_2.2.5", replace_clone},
+    {"clone", "GLIBC_2.2.5", replace_clone},     {"mremap", "GLIBC_2.2.5", replace_mremap},
 };
 
 // Functions are aligned to 16 bytes, so the jump fits into any of them, and into one page.
@@ -175,6 +177,7 @@ __attribute__((constructor)) static void redirect_file_functions(void) {
       const struct replacement *replacement = &replacements[index];
       redirect_function(dlvsym(libc, replacement->name, replacement->version), replacement->function);
     }
+    if (libc) repeat_internal_calls(dlvsym(libc, "mmap", "GLIBC_2.2.5"));
   }
   errno = saved_errno;
 }

@@ -127,13 +127,24 @@ long call_with_current_size(long number, const long arguments[6], bool is_cancel
 // Takes the result of a successful mmap of a file.
 void record_file_mapping(void *address);
 
-// Returns a number that changes at each restore.
 // Replaces the code of glibc's clone, which posix_spawn, system and popen call.
 int replace_clone(int (*function)(void *), void *stack, int flags, void *argument, void *parent_tid, void *tls, void *child_tid);
+// Replaces the code of glibc's mremap, which realloc calls.
+void *replace_mremap(void *address, size_t old_size, size_t new_size, int flags, void *target);
 
+// Makes the loader and glibc's mmap, which may be NULL, repeat their notified calls after EINTR.
+void repeat_internal_calls(void *libc_mmap);
+// Is set if repeat_internal_calls could not patch the loader's calls of stat and mmap.
+extern bool is_loader_unrecognized;
+
+// Returns a number that changes at each restore.
 uint64_t get_restore_generation(void);
+// Reports whether a system call is one for read_status, which makes it and translates its result in status.
+bool can_read_status(long number);
+int read_status(long number, const long arguments[5], void *status);
 // Takes the result of get_restore_generation, the kernel's numbers of a file, and the arguments of fstatat that found it.
-void record_examined_file(uint64_t generation, uint64_t device, uint64_t inode, int directory, const char *path, int flags);
+// Returns false if the log has no room for the file, so that the agent must record it.
+bool record_examined_file(uint64_t generation, uint64_t device, uint64_t inode, int directory, const char *path, int flags);
 
 // One for each intercepted symbol, defined in trampolines_amd64.S.
 struct mpi_function {

@@ -16,7 +16,6 @@
 #include "affinity.h"
 #include "kernel_amd64.h"
 #include "library.h"
-#include "remapping.h"
 
 static bool is_blocking(int socket) { return !(fcntl(socket, F_GETFL) & O_NONBLOCK); }
 
@@ -52,6 +51,20 @@ static bool must_repeat(long number, int first_argument) {
   }
 }
 
+static _Atomic bool has_freed_pages;
+
+// The agent completes a call that fails across mappings which its dirty tracking keeps apart, and
+// follows the pages that MADV_FREE has released (internal/runtime/vm/remapping.go). It needs no other call.
+static long remap_pages(const long arguments[5]) {
+  long result = has_freed_pages ? -EFAULT : invoke_syscall(SYS_mremap, arguments, TRANSLATED_CALL_MARK);
+  return convert_to_errno(result == -EFAULT ? invoke_syscall(SYS_mremap, arguments, 0) : result);
+}
+
+void *replace_mremap(void *address, size_t old_size, size_t new_size, int flags, void *target) {
+  if (!(flags & (MREMAP_FIXED | MREMAP_DONTUNMAP))) target = NULL;
+  return (void *)remap_pages((long[5]){(long)address, old_size, new_size, flags, (long)target});
+}
+
 EXPORT long syscall(long number, ...) {
   long arguments[6], result;
   va_list list;
@@ -60,6 +73,8 @@ EXPORT long syscall(long number, ...) {
   va_end(list);
   if (number == SYS_sched_getaffinity) return convert_to_errno(get_affinity(arguments[0], (unsigned)arguments[1], (void *)arguments[2]));
   if (number == SYS_sched_setaffinity) return convert_to_errno(set_affinity(arguments[0], (unsigned)arguments[1], (void *)arguments[2]));
+  if (number == SYS_mremap) return remap_pages(arguments);
+  if (can_read_status(number)) return read_status(number, arguments, (void *)arguments[number == SYS_statx ? 4 : number == SYS_fstat ? 1 : 2]);
   if (uses_cached_size(number, arguments)) return convert_to_errno(call_with_current_size(number, arguments, false));
   do {
     result = call_kernel(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);

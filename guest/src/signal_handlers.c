@@ -1,5 +1,5 @@
 // Asks the agent to trace a process that installs a handler without SA_RESTART for a recurring signal. That handler would
-// make the notified calls that bypass this library, such as the loader's, fail with EINTR.
+// make the notified calls that bypass this library, such as inline ones, fail with EINTR.
 #include <asm/prctl.h>
 #include <dlfcn.h>
 #include <signal.h>
@@ -50,12 +50,12 @@ EXPORT sighandler_t sysv_signal(int number, sighandler_t handler) {
 
 EXPORT __typeof__(__sysv_signal) __sysv_signal __attribute__((alias("sysv_signal")));
 
-// Handlers for these signals are too common to trace every process that has one. They matter while the loader
-// calls stat, which the agent translates after a restore.
+// Handlers for these signals are too common to trace every process that has one. They matter while a loader
+// that loader_patch_amd64.c does not recognize calls stat or mmap.
 static const int occasional_signals[] = {SIGHUP, SIGINT, SIGQUIT, SIGPIPE, SIGTERM, SIGCHLD, SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU, SIGXCPU, SIGWINCH, SIGPWR};
 
 static void prepare_loader(void) {
-  if (get_restore_generation() == 0) return;
+  if (!is_loader_unrecognized) return;
   for (unsigned index = 0; index < sizeof occasional_signals / sizeof *occasional_signals; index++) {
     struct sigaction action;
     if (sigaction(occasional_signals[index], NULL, &action) == 0 && is_function(action.sa_handler) && !(action.sa_flags & SA_RESTART)) {

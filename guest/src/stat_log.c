@@ -64,35 +64,41 @@ static bool is_ignored(const struct statfs *file_system) {
 }
 
 // Appends the path of descriptor, without symbolic links. A buffer of PATH_MAX could overflow a signal stack.
-static void append_path(int descriptor) {
+// Returns false if the log is full.
+static bool append_path(int descriptor) {
   enum { SHORT_PATH_BYTES = 256 };
   char link[40] = "/proc/thread-self/fd/", *end = link + strlen(link) + 1, path[SHORT_PATH_BYTES];
   for (int rest = descriptor; rest >= 10; rest /= 10) end++;
   for (int rest = descriptor; end[-1] != '/'; rest /= 10) *--end = '0' + rest % 10;
   long length = invoke_syscall(SYS_readlink, (long[5]){(long)link, (long)path, sizeof path}, 0);
-  if (length <= 0) return;
+  if (length <= 0) return true;
   uint64_t size = length < SHORT_PATH_BYTES ? length + 1 : PATH_MAX, offset = atomic_fetch_add(&stat_log->text_length, size);
-  if (offset > TEXT_BYTES - size) return;
+  if (offset > TEXT_BYTES - size) return false;
   if (length < SHORT_PATH_BYTES) {
     memcpy(stat_log->text + offset, path, length);
   } else {
     invoke_syscall(SYS_readlink, (long[5]){(long)link, (long)(stat_log->text + offset), size - 1}, 0);
   }
+  return true;
 }
 
-void record_examined_file(uint64_t generation, uint64_t device, uint64_t inode, int directory, const char *path, int flags) {
+bool record_examined_file(uint64_t generation, uint64_t device, uint64_t inode, int directory, const char *path, int flags) {
   uint64_t device_key = compute_key(generation, device, 0), file_key = compute_key(generation, device, inode);
-  if (!stat_log || has_key(device_key) || has_key(file_key) || stat_log->key_count >= MAX_KEY_COUNT) return;
-  bool is_open = (!path || !*path) && directory != AT_FDCWD;
+  if (!stat_log || has_key(device_key) || has_key(file_key)) return true;
+  bool is_open = (!path || !*path) && directory != AT_FDCWD, is_recorded = true;
   long open_flags = O_PATH | O_CLOEXEC | (flags & AT_SYMLINK_NOFOLLOW ? O_NOFOLLOW : 0);
   long descriptor = is_open ? directory : invoke_syscall(SYS_openat, (long[5]){directory, (long)(path && *path ? path : "."), open_flags}, 0);
-  if (descriptor < 0) return;
+  if (descriptor < 0) return true;
   struct statfs file_system;
   if (invoke_syscall(SYS_fstatfs, (long[5]){descriptor, (long)&file_system}, 0) == 0) {
-    if (!is_ignored(&file_system)) append_path(descriptor);
-    add_key(is_ignored(&file_system) ? device_key : file_key);
+    if (is_ignored(&file_system)) {
+      add_key(device_key);
+    } else if ((is_recorded = stat_log->key_count < MAX_KEY_COUNT && append_path(descriptor))) {
+      add_key(file_key);
+    }
   }
   if (!is_open) call_kernel(SYS_close, descriptor, 0, 0, 0, 0, 0);
+  return is_recorded;
 }
 
 __attribute__((constructor)) static void map_stat_log(void) {

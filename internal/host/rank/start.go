@@ -104,7 +104,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 	r.endpoint = r.group.network.AddEndpoint(r.index)
 	r.delegateSyscalls()
 	var machine *vm.VM
-	r.observeStaticStatCalls()
+	r.delegateObservedSyscalls()
 	if r.isShared() {
 		machine, err = vm.LaunchMembers(ctx, r.vmConfig, commands, guest.BuildEnvironment(0), r.endpoint.Serve)
 	} else {

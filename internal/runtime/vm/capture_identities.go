@@ -17,11 +17,18 @@ import (
 // maxUnreadDirectoryBytes is the st_size above which a host directory is listed only if it is being read.
 const maxUnreadDirectoryBytes = 64 << 10
 
+// maxRefreshCount bounds the paths that a snapshot looks up although the guest has not examined them since the last one.
+const maxRefreshCount = 1 << 15
+
 // identityState is what a VM keeps between snapshots for package fileview. captureMu guards it.
 type identityState struct {
 	mountPoints []*vmpb.PathIdentity // set by the first snapshot
 	// hostPaths holds the host files that any snapshot found in use. They keep their identities.
 	hostPaths map[string]bool
+	// described holds what the last snapshot saved for the hostPaths that were not in use, or nil for a missing one.
+	described map[string]*vmpb.PathIdentity
+	// refreshIndex is the index of the first sorted path that the next snapshot looks up again.
+	refreshIndex int
 }
 
 // encodeKey returns the device and inode numbers that the guest sees for a file.
@@ -47,14 +54,30 @@ func (vm *VM) readPathIdentity(root handle, path string) (fileview.Identity, boo
 	return native, err == nil
 }
 
-func (c *capture) describePaths(paths []string) []*vmpb.PathIdentity {
-	var described []*vmpb.PathIdentity
-	for _, path := range paths {
-		if native, found := c.vm.readPathIdentity(c.files.root, path); found {
-			described = append(described, &vmpb.PathIdentity{Path: []byte(path), Identity: c.vm.encodeKey(native.Key)})
+// describePath returns nil if readPathIdentity finds nothing.
+func (c *capture) describePath(path string) *vmpb.PathIdentity {
+	native, found := c.vm.readPathIdentity(c.files.root, path)
+	if !found {
+		return nil
+	}
+	return &vmpb.PathIdentity{Path: []byte(path), Identity: c.vm.encodeKey(native.Key)}
+}
+
+// describeUnusedPaths calls describe for each path that is not in s.described, and for maxRefreshCount others in turn.
+func (s *identityState) describeUnusedPaths(paths []string, describe func(string) *vmpb.PathIdentity) (result []*vmpb.PathIdentity) {
+	described := make(map[string]*vmpb.PathIdentity, len(paths))
+	s.refreshIndex %= max(len(paths), 1)
+	for index, path := range paths {
+		identity, isKnown := s.described[path]
+		if !isKnown || (index+len(paths)-s.refreshIndex)%len(paths) < maxRefreshCount {
+			identity = describe(path)
+		}
+		if described[path] = identity; identity != nil {
+			result = append(result, identity)
 		}
 	}
-	return described
+	s.described, s.refreshIndex = described, s.refreshIndex+maxRefreshCount
+	return result
 }
 
 // listMountPoints omits the host's own mounts below the root directory's entries, whose servers may be stalled.
@@ -77,7 +100,11 @@ func (c *capture) captureIdentities() error {
 		if err != nil {
 			return err
 		}
-		identities.mountPoints = c.describePaths(paths)
+		for _, path := range paths {
+			if identity := c.describePath(path); identity != nil {
+				identities.mountPoints = append(identities.mountPoints, identity)
+			}
+		}
 		for _, path := range c.vm.config.NamedHostPaths {
 			if !slices.Contains(paths, path) {
 				identities.hostPaths[path] = true
@@ -111,7 +138,7 @@ func (c *capture) captureIdentities() error {
 		}
 	}
 	state.NamespaceIdentities = c.vm.captureNamespaceIdentities()
-	state.PathIdentities = slices.Concat(identities.mountPoints, c.describePaths(slices.Sorted(maps.Keys(unused))))
+	state.PathIdentities = slices.Concat(identities.mountPoints, identities.describeUnusedPaths(slices.Sorted(maps.Keys(unused)), c.describePath))
 	return nil
 }
 

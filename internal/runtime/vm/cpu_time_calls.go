@@ -20,15 +20,17 @@ var cpuTimeSyscalls = []int{unix.SYS_GETRUSAGE, unix.SYS_TIMES, unix.SYS_CLOCK_G
 
 // ListTranslatedSyscalls returns the calls that the sandbox of a restored VM must send to its
 // listener (sandbox.Config.TranslatedSyscalls).
-func ListTranslatedSyscalls() []int { return slices.Concat(fileview.ListSyscalls(), cpuTimeSyscalls) }
+func ListTranslatedSyscalls() []int {
+	return slices.Concat(fileview.ListSyscalls(), cpuTimeSyscalls, []int{unix.SYS_MREMAP})
+}
 
 // ServeTranslatedSyscall answers a call of ListTranslatedSyscalls. It stays valid after Finish.
 func (r *Restoration) ServeTranslatedSyscall(call fileview.Call) {
 	switch _, number, _ := call.GetRequest(); {
 	case slices.Contains(cpuTimeSyscalls, number):
 		r.vm.serveCPUTimeCall(call)
-	case slices.Contains(StatSyscalls, number):
-		r.vm.ServeStat(call)
+	case slices.Contains(ObservedSyscalls, number):
+		r.vm.ServeObservedSyscall(call)
 	default:
 		r.vm.view.ServeDirectoryRead(call)
 	}

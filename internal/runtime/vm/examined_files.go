@@ -15,15 +15,12 @@ import (
 )
 
 // A guest can remember the inode number of a host file that it has only passed to stat. The guest library records
-// the paths of such files, and ServeStat does so for the calls that bypass it. See journal/file-identities.md.
+// the paths of such files, and serveStat does so for the calls that bypass it. See journal/file-identities.md.
 
-// maxExaminedPathCount bounds the paths that each snapshot and restore looks up.
-const maxExaminedPathCount = 1 << 15
+// ObservedSyscalls are the calls for ServeObservedSyscall. A VM that was never restored needs them in Sandbox.TranslatedSyscalls.
+var ObservedSyscalls = append(fileview.ListStatSyscalls(), unix.SYS_MREMAP)
 
-// StatSyscalls are the calls for ServeStat. A VM that was never restored needs them in Sandbox.StaticSyscalls.
-var StatSyscalls = fileview.ListStatSyscalls()
-
-// examinedFiles is what ServeStat has recorded. Only the tracer's thread accesses it.
+// examinedFiles is what serveStat has recorded. Only the tracer's thread accesses it.
 type examinedFiles struct {
 	// isKnown holds the files that need no further record. Inode number 0 stands for all files of a device.
 	isKnown map[fileview.Key]bool
@@ -36,12 +33,21 @@ func IsSandboxInit(threadID int) bool {
 	return status.GuestTID == guestInitPID
 }
 
-// ServeStat answers a call of StatSyscalls. It blocks for as long as the file system does.
-func (vm *VM) ServeStat(call fileview.Call) {
-	if threadID, _, _ := call.GetRequest(); threadID == vm.sandbox.GetInitPID() {
+// ServeObservedSyscall answers a call of ObservedSyscalls. It blocks for as long as the file system does.
+func (vm *VM) ServeObservedSyscall(call fileview.Call) {
+	switch threadID, number, _ := call.GetRequest(); {
+	case number == unix.SYS_MREMAP:
+		vm.serveRemap(call)
+	case threadID == vm.sandbox.GetInitPID():
 		call.RunNatively()
-		return
+	case vm.view.GetTable() == nil && procfs.IsInLoader(threadID, call.GetInstructionPointer()):
+		call.RunNatively() // The loader keeps only the numbers of files that it maps.
+	default:
+		vm.serveStat(call)
 	}
+}
+
+func (vm *VM) serveStat(call fileview.Call) {
 	vm.runAndCorrect(call, func(thread *ptrace.Thread) {
 		if thread.GetResult() >= 0 {
 			vm.recordExaminedFile(thread, fileview.DecodeStatCall(call), vm.view.TranslateStat(call))
@@ -51,7 +57,7 @@ func (vm *VM) ServeStat(call fileview.Call) {
 
 func (vm *VM) recordExaminedFile(thread *ptrace.Thread, call fileview.StatCall, key fileview.Key) {
 	files, device := &vm.examined, fileview.Key{Device: key.Device}
-	if files.isKnown[device] || files.isKnown[key] || len(files.isKnown) >= maxExaminedPathCount {
+	if files.isKnown[device] || files.isKnown[key] {
 		return
 	}
 	link, release := openExaminedFile(thread, call)
@@ -81,7 +87,7 @@ func openExaminedFile(thread *ptrace.Thread, call fileview.StatCall) (link strin
 	}
 	formatLink := func(descriptor int32) string { return procfs.FormatPath(thread.TID, fmt.Sprint("fd/", descriptor)) }
 	if call.PathAddress != 0 {
-		if descriptor, err := thread.OpenAtInterception(uint64(call.Directory), call.PathAddress, flags); err == nil {
+		if descriptor, err := thread.CallAtInterception("open a path", unix.SYS_OPENAT, uint64(call.Directory), call.PathAddress, flags); err == nil {
 			// It fails only if the thread was killed.
 			return formatLink(int32(descriptor)), func() { _ = thread.RunAtInterception("close a path", unix.SYS_CLOSE, descriptor) }
 		}
@@ -103,7 +109,8 @@ func (vm *VM) addExaminedPaths() (err error) {
 		logged, err = fileview.ReadStatLog(vm.config.StatLogPath)
 	}
 	for _, path := range slices.Concat(vm.examined.paths, logged) {
-		if vm.identities.hostPaths[path] || len(vm.identities.hostPaths) >= maxExaminedPathCount || path != filepath.Clean(path) {
+		delete(vm.identities.described, path) // The guest may have seen another file there.
+		if vm.identities.hostPaths[path] || path != filepath.Clean(path) {
 			continue
 		}
 		if class, _ := vm.paths.classify(path); class == classHost {

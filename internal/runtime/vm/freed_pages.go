@@ -22,24 +22,31 @@ type FreedRanges struct {
 }
 
 // RecordAdvice takes the arguments of a madvise call, before it runs. It reports whether they are MADV_FREE.
-// The guest library passes an unaligned address, which the kernel refuses, to name a range that mremap has moved.
 func (f *FreedRanges) RecordAdvice(arguments [6]uint64) (isFree bool) {
+	if isFree = int32(arguments[2]) == unix.MADV_FREE; isFree {
+		f.addRange(arguments[0], arguments[1])
+	}
+	return isFree
+}
+
+func (f *FreedRanges) addRange(address, length uint64) {
 	const minPendingCount = 1024
-	start, length := arguments[0]&^(sparse.PageSize-1), arguments[1]
-	if isFree = int32(arguments[2]) == unix.MADV_FREE; !isFree || start >= addressSpaceEnd {
-		return isFree
+	if address >= addressSpaceEnd {
+		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.pending = append(f.pending, sparse.Extent{Offset: start, Length: (min(length, addressSpaceEnd) + sparse.PageSize - 1) &^ (sparse.PageSize - 1)})
+	f.pending = append(f.pending, sparse.Extent{Offset: address &^ (sparse.PageSize - 1), Length: roundUpToPages(min(length, addressSpaceEnd))})
 	if len(f.pending) >= max(minPendingCount, len(f.united)) {
 		f.united, f.pending = uniteExtents(f.united, f.pending), nil
 	}
-	return true
 }
 
-// Overlaps reports whether extent may hold freed pages.
+// Overlaps reports whether extent may hold freed pages. f may be nil.
 func (f *FreedRanges) Overlaps(extent sparse.Extent) bool {
+	if f == nil {
+		return false
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.pending) > 0 {

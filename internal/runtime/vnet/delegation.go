@@ -58,6 +58,9 @@ func (c DelegatedCall) GetRequest() (threadID, number int, arguments [6]uint64) 
 	return int(c.n.threadID), int(c.n.number), c.n.arguments
 }
 
+// GetInstructionPointer returns the address after the instruction that made the call.
+func (c DelegatedCall) GetInstructionPointer() uint64 { return c.n.instructionPointer }
+
 // FetchFirstArgument duplicates the descriptor that is the call's first argument.
 func (c DelegatedCall) FetchFirstArgument() (int, error) {
 	return c.n.fetchCallerDescriptor(c.n.getIntArgument(0))

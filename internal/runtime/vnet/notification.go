@@ -21,13 +21,13 @@ const errRestartSyscall = unix.Errno(512)
 
 // The next three types mirror linux/seccomp.h.
 type seccompRequest struct {
-	id        uint64
-	threadID  uint32
-	_         uint32
-	number    int32
-	_         uint32
-	_         uint64
-	arguments [6]uint64
+	id                 uint64
+	threadID           uint32
+	_                  uint32
+	number             int32
+	_                  uint32
+	instructionPointer uint64
+	arguments          [6]uint64
 }
 
 type seccompResponse struct {

@@ -23,6 +23,8 @@ import (
 type Call interface {
 	// GetRequest returns the host's ID of the thread, and the call's number and arguments.
 	GetRequest() (threadID, number int, arguments [6]uint64)
+	// GetInstructionPointer returns the address after the instruction that made the call.
+	GetInstructionPointer() uint64
 	// FetchFirstArgument duplicates the descriptor that is the first argument.
 	FetchFirstArgument() (int, error)
 	WriteMemory(address uint64, data []byte) error

@@ -71,7 +71,7 @@ func (t *Thread) isNotifiedCallReady() bool {
 	first, second, third := int(int32(t.registers.Rdi)), uint32(t.registers.Rsi), int(int32(t.registers.Rdx))
 	switch t.registers.Orig_rax {
 	case unix.SYS_BIND, unix.SYS_LISTEN, unix.SYS_SHUTDOWN, unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME, unix.SYS_GETSOCKOPT, unix.SYS_SETSOCKOPT,
-		unix.SYS_MMAP, unix.SYS_MADVISE, unix.SYS_PROCESS_MADVISE, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL, unix.SYS_PKEY_MPROTECT,
+		unix.SYS_MMAP, unix.SYS_MREMAP, unix.SYS_MADVISE, unix.SYS_PROCESS_MADVISE, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL, unix.SYS_PKEY_MPROTECT,
 		unix.SYS_MAP_SHADOW_STACK, unix.SYS_STAT, unix.SYS_FSTAT, unix.SYS_LSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_GETDENTS,
 		unix.SYS_GETDENTS64, unix.SYS_GETRUSAGE, unix.SYS_TIMES, unix.SYS_CLOCK_GETTIME, unix.SYS_ARCH_PRCTL, unix.SYS_PTRACE,
 		unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINK, unix.SYS_LINKAT,
@@ -145,22 +145,10 @@ func (t *Thread) getSyscallAddress() uint64 { return t.registers.Rip - uint64(le
 // GetResult returns the result of the system call that Intercept has stopped, or a negated errno.
 func (t *Thread) GetResult() int64 { return int64(t.registers.Rax) }
 
-// OpenAtInterception runs openat in a thread that Intercept has stopped. path is an address in the thread.
-func (t *Thread) OpenAtInterception(directory, path, flags uint64) (descriptor uint64, err error) {
-	call := new(Batch).Add("open a path", unix.SYS_OPENAT, directory, path, flags)
-	if err := t.runAt(t.getSyscallAddress(), call, 0); err != nil {
-		return 0, err
-	}
-	return call.Result, call.GetError()
-}
-
 // RunAtInterception runs one system call in a thread that Intercept has stopped.
 func (t *Thread) RunAtInterception(operation string, number uint64, arguments ...uint64) error {
-	call := new(Batch).Add(operation, number, arguments...)
-	if err := t.runAt(t.getSyscallAddress(), call, 0); err != nil {
-		return err
-	}
-	return call.GetError()
+	_, err := t.CallAtInterception(operation, number, arguments...)
+	return err
 }
 
 // ReplaceInterceptedCall runs one system call, whose result becomes that of the call that Intercept has stopped.
@@ -169,3 +157,15 @@ func (t *Thread) ReplaceInterceptedCall(number uint64, arguments ...uint64) {
 		t.registers.Rax = call.Result
 	}
 }
+
+// CallAtInterception is RunAtInterception for a call whose result the caller needs.
+func (t *Thread) CallAtInterception(operation string, number uint64, arguments ...uint64) (uint64, error) {
+	call := new(Batch).Add(operation, number, arguments...)
+	if err := t.runAt(t.getSyscallAddress(), call, 0); err != nil {
+		return 0, err
+	}
+	return call.Result, call.GetError()
+}
+
+// SetResult replaces the result of the system call that Intercept has stopped.
+func (t *Thread) SetResult(result int64) { t.registers.Rax = uint64(result) }

@@ -98,8 +98,6 @@ type Config struct {
 	// TranslatedSyscalls also go to the listener, unless a restore injects them or the guest library
 	// marks them as calls whose results it translates itself.
 	TranslatedSyscalls []int
-	// StaticSyscalls go to the listener only from code at a fixed address, which is that of a static program.
-	StaticSyscalls []int
 	// IsRestorable disables the kernel features whose state a checkpoint cannot read, and CPU affinity.
 	IsRestorable bool
 	// Attach is called with the host PID of the init before any guest code runs. Guest processes

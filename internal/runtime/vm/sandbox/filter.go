@@ -78,15 +78,15 @@ func listRules(config *Config) []rule {
 		const setThreadPointer = 0x1002 // ARCH_SET_FS
 		rules = append(rules, rule{number: unix.SYS_ARCH_PRCTL, action: unix.SECCOMP_RET_ALLOW, conditions: []condition{{0, bpf.JumpNotEqual, setThreadPointer}}})
 		// The supervision that this call starts must yield to a debugger.
-		rules = append(rules, notify(unix.SYS_PTRACE, condition{0, bpf.JumpEqual, unix.PTRACE_TRACEME}, condition{3, bpf.JumpNotEqual, translatedCallMark}),
+		rules = append(rules, notify(unix.SYS_PTRACE, condition{0, bpf.JumpEqual, unix.PTRACE_TRACEME}, condition{3, bpf.JumpNotEqual, TranslatedCallMark}),
 			notify(unix.SYS_PTRACE, condition{0, bpf.JumpEqual, unix.PTRACE_ATTACH}), notify(unix.SYS_PTRACE, condition{0, bpf.JumpEqual, unix.PTRACE_SEIZE}))
 	}
 	if config.NotifiesExclusiveLocks {
-		isExclusive, isUnmarked := condition{1, bpf.JumpBitsSet, unix.LOCK_EX}, condition{5, bpf.JumpNotEqual, translatedCallMark}
+		isExclusive, isUnmarked := condition{1, bpf.JumpBitsSet, unix.LOCK_EX}, condition{5, bpf.JumpNotEqual, TranslatedCallMark}
 		rules = append(rules, allowInjected(unix.SYS_FLOCK), notify(unix.SYS_FLOCK, isExclusive, isUnmarked))
 	}
 	if config.NotifiesCachedFileCalls {
-		isUnmarked := condition{firstArgumentHighIndex, bpf.JumpNotEqual, translatedCallMark}
+		isUnmarked := condition{firstArgumentHighIndex, bpf.JumpNotEqual, TranslatedCallMark}
 		rules = append(rules, allowInjected(unix.SYS_MMAP),
 			// Only the loader passes MAP_DENYWRITE, for the segments of a complete file.
 			notify(unix.SYS_MMAP, condition{3, bpf.JumpBitsNotSet, unix.MAP_ANONYMOUS | unix.MAP_DENYWRITE}),
@@ -115,8 +115,8 @@ func allowInjected(number int) rule {
 	return rule{number: number, action: unix.SECCOMP_RET_ALLOW, conditions: isInjected}
 }
 
-// translatedCallMark is the unused sixth argument of a call that the guest library translates.
-const translatedCallMark = 0x67616e67
+// TranslatedCallMark is the unused sixth argument of a call that the guest library translates.
+const TranslatedCallMark = 0x67616e67
 
 func listTranslationRules(numbers []int) (rules []rule) {
 	for _, number := range numbers {
@@ -124,7 +124,7 @@ func listTranslationRules(numbers []int) (rules []rule) {
 			isOtherClock := []condition{{0, bpf.JumpNotEqual, unix.CLOCK_PROCESS_CPUTIME_ID}, {0, bpf.JumpNotEqual, unix.CLOCK_THREAD_CPUTIME_ID}, {0, bpf.JumpBitsNotSet, 1 << 31}}
 			rules = append(rules, rule{number: number, action: unix.SECCOMP_RET_ALLOW, conditions: isOtherClock})
 		}
-		isMarked := []condition{{5, bpf.JumpEqual, translatedCallMark}}
+		isMarked := []condition{{5, bpf.JumpEqual, TranslatedCallMark}}
 		rules = append(rules, rule{number: number, action: unix.SECCOMP_RET_ALLOW, conditions: isMarked}, allowInjected(number), notify(number))
 	}
 	return rules

@@ -196,7 +196,7 @@ func (p *initProcess) setUp(setup *setupRequest, homeMounts []*os.File) ([]*os.F
 	if err := ignoreSignals(); err != nil {
 		return nil, err
 	}
-	return installFilter(slices.Concat(listRules(config), listTranslationRules(config.TranslatedSyscalls), listStaticRules(config.StaticSyscalls)), config.NotifySyscalls)
+	return installFilter(slices.Concat(listRules(config), listTranslationRules(config.TranslatedSyscalls)), config.NotifySyscalls)
 }
 
 // restrictNamespaces forbids nested user namespaces, which a seccomp filter cannot do for clone3,

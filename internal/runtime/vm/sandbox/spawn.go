@@ -138,7 +138,7 @@ func addAttributeSteps(program *childProgram, spawn *spawnRequest) {
 		capabilities = restorerCapabilities
 	}
 	if spawn.IsRestorer || spawn.isMember() {
-		program.addStep("request tracing", unix.SYS_PTRACE, unix.PTRACE_TRACEME, 0, 0, translatedCallMark) // The mark avoids a notification.
+		program.addStep("request tracing", unix.SYS_PTRACE, unix.PTRACE_TRACEME, 0, 0, TranslatedCallMark) // The mark avoids a notification.
 	}
 	// The ambient set, which execve keeps, shrinks with the permitted and inheritable sets.
 	low, high := uint32(capabilities), uint32(capabilities>>32)

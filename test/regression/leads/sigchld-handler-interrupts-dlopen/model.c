@@ -1,9 +1,23 @@
 #include <dlfcn.h>
+#include <iconv.h>
 #include <signal.h>
 
 #include "gate.h"
 
 static void ignore_signal(int number) { (void)number; }
+
+// glibc loads a module for each of these by itself, and unloads it after a few others.
+static const char *const encodings[] = {"ISO-8859-2", "ISO-8859-3", "ISO-8859-4", "ISO-8859-5", "ISO-8859-7", "ISO-8859-9"};
+
+static const char *load_module(int index) {
+  iconv_t converter = iconv_open(encodings[index % (sizeof encodings / sizeof *encodings)], "UTF-8");
+  return converter == (iconv_t)-1 || iconv_close(converter) != 0 ? "iconv_open failed" : NULL;
+}
+
+static const char *load_library(void) {
+  void *library = dlopen("libm.so.6", RTLD_NOW);
+  return !library || dlclose(library) != 0 ? dlerror() : NULL;
+}
 
 int main(void) {
   print_line("ready");
@@ -11,17 +25,12 @@ int main(void) {
   timer_t timer;
   REQUIRE(sigaction(SIGNAL, &(struct sigaction){.sa_handler = ignore_signal}, NULL) == 0);
   REQUIRE(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGNAL}, &timer) == 0);
-  const char *result = "success";
-  for (int index = 0; index < 5000; index++) {
+  const char *failure = NULL;
+  for (int index = 0; index < 7000 && !failure; index++) {
     // A periodic timer would starve the loop on a machine where a signal takes longer than the period.
     REQUIRE(timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1000 * (1 + index % 100)}, NULL) == 0);
-    void *library = dlopen("libm.so.6", RTLD_NOW);
-    if (!library) {
-      result = dlerror();
-      break;
-    }
-    REQUIRE(dlclose(library) == 0);
+    failure = index < 2000 ? load_module(index) : load_library();
   }
-  printf("result: %s\n", result);
+  printf("result: %s\n", failure ?: "success");
   return 0;
 }

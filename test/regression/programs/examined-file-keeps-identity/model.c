@@ -1,4 +1,5 @@
 // Passes host files to each form of stat, and never has them open while it waits. Their numbers must not change.
+#include <dirent.h>
 #include <sys/stat.h>
 #include "gate.h"
 
@@ -17,9 +18,19 @@ static void examine_files(const char *directory_path, struct stat *statuses) {
   REQUIRE(close(file) == 0 && close(directory) == 0);
 }
 
+static void examine_all_files(const char *directory_path) {
+  DIR *directory = opendir(directory_path);
+  REQUIRE(directory);
+  struct stat status;
+  for (struct dirent *entry; (entry = readdir(directory));) REQUIRE(fstatat(dirfd(directory), entry->d_name, &status, 0) == 0);
+  REQUIRE(closedir(directory) == 0);
+}
+
+// A second argument is a directory whose files come first.
 int main(int argument_count, char **arguments) {
   struct stat before[FILE_COUNT], after[FILE_COUNT];
   REQUIRE(symlink(arguments[1], "link") == 0);
+  if (argument_count > 2) examine_all_files(arguments[2]);
   examine_files(arguments[1], before);
   print_line("ready");
   wait_for_gate("finish");

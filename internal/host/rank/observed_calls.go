@@ -5,14 +5,14 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
 )
 
-// observeStaticStatCalls precedes a launch. A restored VM translates, and so observes, all such calls.
-func (r *Rank) observeStaticStatCalls() {
-	r.vmConfig.Sandbox.StaticSyscalls = vm.StatSyscalls
-	r.endpoint.Delegate(vm.StatSyscalls, func(call vnet.DelegatedCall) {
+// delegateObservedSyscalls precedes a launch. A restored VM translates, and so observes, these calls and more.
+func (r *Rank) delegateObservedSyscalls() {
+	r.vmConfig.Sandbox.TranslatedSyscalls = vm.ObservedSyscalls
+	r.endpoint.Delegate(vm.ObservedSyscalls, func(call vnet.DelegatedCall) {
 		if threadID, _, _ := call.GetRequest(); r.getMachine() == nil && vm.IsSandboxInit(threadID) {
 			call.RunNatively() // The launch waits for it.
 		} else if machine := r.waitForMachine(); machine != nil {
-			machine.ServeStat(call)
+			machine.ServeObservedSyscall(call)
 		}
 	})
 }
