@@ -85,7 +85,7 @@ var brokenBuilds = []brokenBuild{
 		{File: leaderDirectory + "job.go", Old: "charge(destination, 1)", New: "charge(destination, 0)"},
 	}},
 	{"attribute a peer's crash to the program", "result: .* lost its peer", []mutation.Substitution{
-		{File: coordinatorDirectory + "output.go", Old: "c.restartAfter(cause)",
+		{File: coordinatorDirectory + "stop.go", Old: "c.restartAfter(cause)",
 			New: "if c.ending.result.Cause.GetKind() == gangpb.CauseRankFailed { c.endWithoutSaving(c.ending.result) } else { c.restartAfter(cause) }"},
 	}},
 }
