@@ -41,6 +41,9 @@ type benchmark struct {
 	sizes          []int
 	dirtyPercents  []int
 	sweepStepCount int
+	gatherCount    int
+	layout         string
+	stagingPercent int
 	phases         []string
 	// checkpointCount replaces repeatCount for gang's checkpoints, whose cost is near the method's error.
 	checkpointCount int
@@ -71,6 +74,9 @@ func newCommand() *cobra.Command {
 	flags.IntSliceVar(&b.sizes, "mebibytes", []int{64, 1024}, "sizes of the large rank")
 	flags.IntSliceVar(&b.dirtyPercents, "dirty-percent", []int{1, 40, 100}, "shares of its memory that change")
 	flags.IntVar(&b.sweepStepCount, "sweep-steps", maxSweepStepCount, "steps of about 4 ms in which the guest rewrites its changing memory")
+	flags.StringVar(&b.layout, "layout", "scattered", "where the changing memory lies: scattered, contiguous or interleaved")
+	flags.IntVar(&b.gatherCount, "gather", 0, "random words that a step reads in place of its 4 ms, which makes it depend on huge pages")
+	flags.IntVar(&b.stagingPercent, "staging-percent", 100, "staging memory, as a share of the large rank's limit")
 	flags.StringSliceVar(&b.phases, "phases", []string{"checkpoint", "migration", "crash"}, "what the memory command measures")
 	flags.IntVar(&b.checkpointCount, "checkpoints", 7, "checkpoints that the memory command measures")
 	flags.IntVar(&b.hostCPUCount, "host-cpus", 2, "CPUs of each of the memory command's 3 hosts, one of which is reserved for a rank")

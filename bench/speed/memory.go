@@ -32,8 +32,10 @@ type memoryRun struct {
 
 	quiet, warmUps, checkpoints, migrations []trial
 	saved                                   []*testcluster.Checkpoint
-	moves                                   []testcluster.Event
+	moves, firstEvents                      []testcluster.Event
 	crashTimes                              []time.Time
+	// steadyStates has one entry for the start, and one for the end of each phase.
+	steadyStates []steadyState
 }
 
 func (b *benchmark) measureMemoryCases(ctx context.Context) error {
@@ -56,7 +58,7 @@ func (b *benchmark) measureMemoryCases(ctx context.Context) error {
 		size := fmt.Sprintf("%dMiB", c.mebibytes+overheadMebibytes)
 		options := testcluster.Options{
 			HostCount: 3, HostCPUCount: b.hostCPUCount, ReservedCPUCount: 1, ReservedMemory: size,
-			ExtraArguments: []string{"--staging-memory", size},
+			ExtraArguments: []string{"--staging-memory", fmt.Sprintf("%dMiB", (c.mebibytes+overheadMebibytes)*b.stagingPercent/100)},
 		}
 		if b.linkMegabits > 0 {
 			limits.linkRate = b.linkMegabits * 1e6 / 8
@@ -91,6 +93,9 @@ func (r *memoryRun) measure(ctx context.Context) error {
 		if err := phases[name](ctx); err != nil {
 			return err
 		}
+		if err := r.recordSteadyState(ctx, "after "+name); err != nil {
+			return err
+		}
 	}
 	if err := r.job.Signal(syscall.SIGUSR1); err != nil {
 		return err
@@ -107,7 +112,7 @@ func (r *memoryRun) measure(ctx context.Context) error {
 	r.printCheckpoints(steps)
 	r.printMigrations(steps)
 	r.printCrashes(steps)
-	return nil
+	return r.printSteadyStates(ctx, steps)
 }
 
 func (r *memoryRun) takeCheckpoint(ctx context.Context) error {
@@ -123,8 +128,13 @@ func (r *memoryRun) warmUp(ctx context.Context) (err error) {
 	if _, err := r.cluster.WaitForStatus(ctx, jobName, func(status testcluster.Status) bool { return status.Checkpoint != nil }); err != nil {
 		return err
 	}
-	r.warmUps, err = r.runTrials(ctx, warmUpCount, nil, func() error { return r.takeCheckpoint(ctx) })
-	return err
+	if r.warmUps, err = r.runTrials(ctx, warmUpCount, nil, func() error { return r.takeCheckpoint(ctx) }); err != nil {
+		return err
+	}
+	if r.firstEvents, err = r.cluster.ListEvents(ctx, jobName); err != nil {
+		return err
+	}
+	return r.recordSteadyState(ctx, "after the start")
 }
 
 func (r *memoryRun) runCheckpoints(ctx context.Context) (err error) {
@@ -197,6 +207,13 @@ func (r *memoryRun) printCheckpoints(steps timeline) {
 		seconds := saved.CommitTime.Sub(saved.CutTime).Seconds() - saved.PauseSeconds
 		rates = append(rates, math.Round(float64(saved.StoredBytes)/seconds/1e6))
 	}
+	var firstPauses, firstSizes, firstDurations []float64
+	for _, event := range testcluster.FilterEvents(r.firstEvents, gangpb.EventCheckpointCommitted) {
+		firstPauses = append(firstPauses, math.Round(1e3*event.Numbers["pause_seconds"]))
+		firstSizes = append(firstSizes, math.Round(event.Numbers["stored_bytes"]/mebibyte))
+		firstDurations = append(firstDurations, math.Round(1e3*event.Numbers["duration_seconds"]))
+	}
+	r.printFigure("first cuts' pauses", "ms", firstPauses, "stored MiB %.0f, committed after ms %.0f", firstSizes, firstDurations)
 	r.printFigure("warm-up time lost", "ms", warmUp.totals, "pause %.1f", warmUp.pauses)
 	r.printFigure("checkpoint pause", "ms", lost.pauses, "copy of the changed bytes %.1f", 1e3*r.getDirtyBytes()/r.limits.copyRate)
 	r.printFigure("checkpoint time lost", "ms", lost.totals, "without a checkpoint %.1f", quiet.totals)

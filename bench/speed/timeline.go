@@ -94,12 +94,15 @@ func toMilliseconds(duration time.Duration) float64 {
 }
 
 // memoryCase is one configuration of the memory guest.
-type memoryCase struct{ mebibytes, dirtyPercent, sweepStepCount int }
+type memoryCase struct {
+	mebibytes, dirtyPercent, sweepStepCount, gatherCount int
+	layout                                               string
+}
 
 func (c memoryCase) String() string { return fmt.Sprintf("%d MiB %d%%", c.mebibytes, c.dirtyPercent) }
 
 func (c memoryCase) listArguments() []string {
-	return []string{strconv.Itoa(c.mebibytes), strconv.Itoa(c.dirtyPercent), strconv.Itoa(c.sweepStepCount)}
+	return []string{strconv.Itoa(c.mebibytes), strconv.Itoa(c.dirtyPercent), strconv.Itoa(c.sweepStepCount), c.layout, strconv.Itoa(c.gatherCount)}
 }
 
 func (c memoryCase) getBytes() float64 { return float64(c.mebibytes) * mebibyte }
@@ -162,9 +165,12 @@ func (b *benchmark) forEachMemoryCase(measure func(memoryCase) error) error {
 	if b.sweepStepCount < 1 || b.sweepStepCount > maxSweepStepCount {
 		return fmt.Errorf("--sweep-steps is %d, expected 1 to %d", b.sweepStepCount, maxSweepStepCount)
 	}
+	if !slices.Contains([]string{"scattered", "contiguous", "interleaved"}, b.layout) {
+		return fmt.Errorf("--layout is %q, expected scattered, contiguous or interleaved", b.layout)
+	}
 	for _, mebibytes := range b.sizes {
 		for _, dirtyPercent := range b.dirtyPercents {
-			c := memoryCase{mebibytes, dirtyPercent, b.sweepStepCount}
+			c := memoryCase{mebibytes, dirtyPercent, b.sweepStepCount, b.gatherCount, b.layout}
 			if mebibytes < 7 || dirtyPercent < 1 || dirtyPercent > 100 {
 				return fmt.Errorf("case %v: expected at least 7 MiB, and 1%% to 100%% dirty", c)
 			}

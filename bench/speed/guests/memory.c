@@ -1,13 +1,16 @@
-// Usage: memory MEBIBYTES DIRTY_PERCENT SWEEP_STEP_COUNT
+// Usage: memory MEBIBYTES DIRTY_PERCENT SWEEP_STEP_COUNT LAYOUT GATHER_COUNT
 //
-// Rank 0 holds incompressible memory and rewrites a part of it every SWEEP_STEP_COUNT steps, in
-// scattered runs of 64 KiB to 8 MiB. On SIGUSR1 it verifies every word and prints the time at which
+// Rank 0 holds incompressible memory and rewrites a part of it every SWEEP_STEP_COUNT steps. LAYOUT is
+// "scattered" (runs of 64 KiB to 8 MiB), "contiguous" or "interleaved" (a part of every 2 MiB). Each step
+// computes for a fixed time or, unless GATHER_COUNT is 0, reads that many random words, which the TLB bounds.
+// On SIGUSR1 it verifies every word and prints the time at which
 // each step ended, and the CPU time of its rewriting. The times are part of its state, so a restart shows as a gap between two steps.
 // With -DWITHOUT_MPI it is a single process, for checkpointers that do not support MPI.
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <time.h>
 #ifndef WITHOUT_MPI
 #include <mpi.h>
@@ -50,9 +53,21 @@ static void compute_step(void) {
   }
 }
 
-// Returns the indexes of dirty_count units, in runs of random position and length.
-static size_t *choose_dirty_units(size_t unit_count, size_t dirty_count) {
+static void gather_words(const uint64_t *memory, size_t word_count, size_t gather_count, uint64_t step) {
+  static volatile uint64_t sum;
+  uint64_t total = 0;
+  for (size_t index = 0; index < gather_count; index++) total += memory[(hash_word(step * gather_count + index) >> 32) * word_count >> 32];
+  sum += total;
+}
+
+// Returns the indexes of dirty_count units.
+static size_t *choose_dirty_units(size_t unit_count, size_t dirty_count, const char *layout) {
+  enum { CHUNK_UNIT_COUNT = 32 };
   size_t *units = calloc(dirty_count + 1, sizeof *units), count = 0;
+  for (; strcmp(layout, "contiguous") == 0 && count < dirty_count; count++) units[count] = count;
+  for (size_t start = 0; strcmp(layout, "interleaved") == 0 && start < unit_count; start += CHUNK_UNIT_COUNT) {
+    for (size_t unit = start; unit < unit_count && count < dirty_count && count < (start + CHUNK_UNIT_COUNT) * dirty_count / unit_count; unit++) units[count++] = unit;
+  }
   char *is_chosen = calloc(unit_count + 1, 1);
   for (uint64_t seed = 0; count < dirty_count; seed++) {
     size_t start = hash_word(2 * seed) % unit_count, end = start + (1 << hash_word(2 * seed + 1) % 8);
@@ -75,7 +90,7 @@ static size_t count_wrong_words(const uint64_t *memory, const uint32_t *write_co
 
 int main(int argument_count, char **arguments) {
   int rank = 0;
-  if (argument_count != 4) return 2;
+  if (argument_count != 6) return 2;
 #ifndef WITHOUT_MPI
   MPI_Init(NULL, NULL);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -84,7 +99,7 @@ int main(int argument_count, char **arguments) {
   size_t unit_count = rank == 0 ? strtoul(arguments[1], NULL, 10) * 16 : 0;
   size_t dirty_count = unit_count * strtoul(arguments[2], NULL, 10) / 100;
   size_t sweep_step_count = strtoul(arguments[3], NULL, 10);
-  size_t *dirty_units = choose_dirty_units(unit_count, dirty_count);
+  size_t *dirty_units = choose_dirty_units(unit_count, dirty_count, arguments[4]), gather_count = strtoul(arguments[5], NULL, 10);
   uint32_t *write_counts = calloc(unit_count + 1, sizeof *write_counts);
   uint64_t *memory = malloc((unit_count * UNIT_WORD_COUNT + 1) * sizeof *memory);
   for (size_t index = 0; index < unit_count * UNIT_WORD_COUNT; index++) memory[index] = hash_word(index);
@@ -92,7 +107,8 @@ int main(int argument_count, char **arguments) {
 
   int step = 0;
   for (int stops = 0; !stops && step < MAX_STEP_COUNT; step++) {
-    compute_step();
+    if (gather_count == 0) compute_step();
+    if (unit_count > 0) gather_words(memory, unit_count * UNIT_WORD_COUNT, gather_count, step);
     int64_t rewrite_start_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     size_t phase = step % sweep_step_count;
     for (size_t i = dirty_count * phase / sweep_step_count; i < dirty_count * (phase + 1) / sweep_step_count; i++) {
