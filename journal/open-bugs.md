@@ -9,7 +9,6 @@ The README's known issues give the trigger, effect and test of each expected fai
 | An uploaded root, or a run directory outside a live base, that the host replaces | Its mount point is the host's own directory entry, so the mount detaches. That is detected, and the job restarts: [roots](roots.md) |
 | Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
 | [static-blocked-vfork-fails-job](blocked-vfork.md), `held-named-pipe-fails-job` | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
-| `direct-read-into-mapping-lost` | The kernel drops the pinned page before the agent gets the write, and shows no pins. Looking for a thread in `read` at that time misses a read that has just ended, and AIO. Removing `O_DIRECT` would change what a program reads from NFS. None was built |
 | A reset of a stream between ranks restarts the job | Linux discards its unsent bytes: [resumable connections](resumable-connections.md) |
 | A host that falls silent between a move's commit and `Place` restarts the job | [The source outlives its assignment by 5 s](suspicion-and-eviction.md#still-a-rollback). `TestOutageInEachStepOfAnOperation` asserts the restart |
 
@@ -19,7 +18,7 @@ These are in addition to the README's list. Most are known only from reading the
 
 | Area | Bug |
 |---|---|
-| Job directory | A static reader that exits can cause a false conflict of mappings for one round trip. A call can wait for a server with a storage error until the job restarts. The 20 s for which a probe of mappings waits for read-ahead count wall time, also in an outage |
+| Job directory | A call can wait for a server with a storage error until the job restarts. The 20 s for which a probe of mappings waits for read-ahead count wall time, also in an outage |
 | Named pipes | A restart within the 10 s of a pipe between VMs forgets the earlier opens. A pipe that appears later in a host tree is writable |
 | Live bases | After the host replaces a root, a write can get `EROFS` for 1 s. A process in a directory that the host renames finds it removed. A failed job that is never resumed leaves `.gang-displaced-original-*` links. `..` needs no search permission |
 | Processes | Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. A background process that waits without end for a lock holds the job. A killed agent can stay in state `D` until another starts |

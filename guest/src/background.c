@@ -94,6 +94,7 @@ static void handle_exit(int status, void *unused) {
 }
 
 EXPORT void _exit(int status) {
+  announce_exit();
   if (needs_placeholder(status)) execute_placeholder();
   for (;;) syscall(SYS_exit_group, status);
 }

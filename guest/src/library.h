@@ -126,6 +126,8 @@ bool uses_cached_size(long number, const long arguments[6]);
 long call_with_current_size(long number, const long arguments[6], bool is_cancelable);
 // Takes the result of a successful mmap of a file.
 void record_file_mapping(void *address);
+// Precedes the end of the process, which ends its mappings.
+void announce_exit(void);
 
 // Replaces the code of glibc's clone, which posix_spawn, system and popen call.
 int replace_clone(int (*function)(void *), void *stack, int flags, void *argument, void *parent_tid, void *tls, void *child_tid);

@@ -41,6 +41,20 @@ __attribute__((constructor)) static void resolve_munmap(void) { next_munmap = fi
 EXPORT int munmap(void *address, size_t length) {
   bool has_file = forget_file_mappings((uintptr_t)address, length);
   int result = next_munmap(address, length);
-  if (has_file) invoke_syscall(SYS_mmap, (long[5]){0, 0, PROT_READ, MAP_SHARED, -1}, 0);  // prepareCachedFileCall in package rank
+  if (has_file) invoke_syscall(SYS_mmap, (long[5]){0, 0, PROT_READ, MAP_SHARED, -1}, 0);  // prepareMapping in package rank
   return result;
+}
+
+// Nothing can wait after an exit, so the agent checks the mappings before it.
+__attribute__((destructor)) void announce_exit(void) {
+  enum { BEFORE_EXIT = 1 };  // beforeExit in package rank
+  if (used_count > 0) invoke_syscall(SYS_mmap, (long[5]){BEFORE_EXIT, 0, PROT_READ, MAP_SHARED, -1}, 0);
+}
+
+// seccomp sends this call to the agent, and a signal can interrupt that wait.
+EXPORT ssize_t process_vm_writev(pid_t pid, const struct iovec *local, unsigned long local_count, const struct iovec *remote,
+                                 unsigned long remote_count, unsigned long flags) {
+  long result;
+  while ((result = call_kernel(SYS_process_vm_writev, pid, (long)local, local_count, (long)remote, remote_count, flags)) == -EINTR) continue;
+  return convert_to_errno(result);
 }

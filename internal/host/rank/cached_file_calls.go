@@ -9,9 +9,9 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
 )
 
-// cachedFileSyscalls are those of sandbox.Config.NotifiesCachedFileCalls, with FIONREAD. For them the kernel relies on its cached
-// size or pages of a file without a FUSE request, although another VM may have changed the file.
-var cachedFileSyscalls = []int{unix.SYS_MMAP, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE, unix.SYS_FCNTL}
+// cachedFileSyscalls are those of sandbox.Config.NotifiesCachedFileCalls, with FIONREAD, fcntl and mmap. For them the kernel relies
+// on its cached size or pages of a file without a FUSE request, although another VM may have changed the file.
+var cachedFileSyscalls = []int{unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE}
 
 func (r *Rank) hasOtherVMs() bool { return r.getSpec().CountRanks() > r.getSpec().GetVMSize() }
 
@@ -34,26 +34,15 @@ func (r *Rank) findJobInode(link string, fileType uint16) uint64 {
 func (r *Rank) prepareCachedFileCall(call vnet.DelegatedCall) {
 	threadID, number, arguments := call.GetRequest()
 	descriptor := arguments[0]
-	switch number {
-	case unix.SYS_MMAP:
-		descriptor = arguments[4]
-		if arguments[3]&(unix.MAP_GROWSDOWN|unix.MAP_LOCKED|unix.MAP_DROPPABLE) != 0 {
-			r.endpoint.RecordOtherSyscall()
-		}
-	case unix.SYS_SENDFILE:
+	if number == unix.SYS_SENDFILE {
 		descriptor = arguments[1]
 	}
 	var err error
 	link := formatDescriptorLink(threadID, descriptor)
 	switch inode := r.findJobInode(link, unix.S_IFREG); {
-	case number == unix.SYS_MMAP && int32(descriptor) == -1 && arguments[1] == 0: // The guest library makes this call after munmap.
-		err = r.mount.WaitForUnmappings()
 	case inode == 0, number == unix.SYS_FCNTL && !isLockFromEnd(threadID, arguments[2]):
 	case number == unix.SYS_FCNTL, number == unix.SYS_IOCTL:
 		err = r.mount.RefreshSize(r.ctx, inode, link)
-	case number == unix.SYS_MMAP:
-		// The library of an earlier release reports a private mapping as a shared one of length 0.
-		err = r.mount.PrepareMapping(r.ctx, inode, arguments[3]&unix.MAP_SHARED != 0 && arguments[1] > 0)
 	case number == unix.SYS_PWRITEV2:
 		r.mount.PrepareAppendFlags(inode)
 	default:

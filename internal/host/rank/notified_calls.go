@@ -11,7 +11,7 @@ import (
 )
 
 func (r *Rank) listNotifiedSyscalls() []int {
-	return slices.Concat(vnet.NotifiedSyscalls, []int{vm.ProgramStartSyscall}, crossroot.ListSyscalls(r.getSpec()))
+	return slices.Concat(vnet.NotifiedSyscalls, []int{vm.ProgramStartSyscall, vm.MemoryWriteSyscall}, crossroot.ListSyscalls(r.getSpec()))
 }
 
 // delegateSyscalls must precede the endpoint's Serve.
@@ -19,8 +19,7 @@ func (r *Rank) delegateSyscalls() {
 	r.endpoint.SetSocketResolver(r.findPMISocket)
 	r.endpoint.Delegate([]int{unix.SYS_FLOCK}, r.checkExclusiveLock)
 	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
-	r.endpoint.Delegate(cachedFileSyscalls, r.prepareCachedFileCall)
-	r.endpoint.DelegateIoctl(unix.TIOCINQ, r.prepareCachedFileCall) // FIONREAD
+	r.delegateFileCalls()
 	r.endpoint.Delegate(crossroot.ListSyscalls(r.getSpec()), crossroot.NewServer(r.getSpec(), r.mount).ServeCall)
 	r.endpoint.Delegate([]int{vm.ProgramStartSyscall}, func(call vnet.DelegatedCall) {
 		if machine := r.waitForMachine(); machine != nil {

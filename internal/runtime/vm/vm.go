@@ -138,6 +138,8 @@ type VM struct {
 	view         fileview.View
 	examined     examinedFiles
 
+	directTransfers directTransferState
+
 	captureMu sync.Mutex                // held by Snapshot and Precopy
 	trackers  map[int32]*trackedProcess // by guest PID
 	slots     map[inodeKey]uint32       // of the files in the last snapshot

@@ -88,7 +88,7 @@ type Mount struct {
 	// lockedInodes contains at least the inodes on which the rank holds fcntl locks.
 	lockedInodes map[uint64]struct{}
 	openFiles    map[uint64]*openFile // by inode
-	// unmappings has the inode of each unanswered Mapping.has_ended, by a channel that its response closes.
+	// unmappings has the inode of each unanswered Mapping.has_ended or drops_pages, by a channel that its response closes.
 	unmappings map[chan struct{}]uint64
 	// pipeModes has the mode of each named pipe that the kernel has looked up.
 	pipeModes sync.Map
@@ -150,6 +150,9 @@ func (m *Mount) Flush(ctx context.Context) error {
 
 // GetDeviceNumber returns the st_dev of the mount's files.
 func (m *Mount) GetDeviceNumber() uint64 { return m.device.GetNumber() }
+
+// CountWritebacks returns the number of requests in which the kernel has written mapped pages back.
+func (m *Mount) CountWritebacks() uint64 { return m.device.CountWritebacks() }
 
 // GetWaitTime returns the total time in which the mount had an unanswered request.
 func (m *Mount) GetWaitTime() time.Duration { return m.device.GetWaitTime() }

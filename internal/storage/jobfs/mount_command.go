@@ -41,7 +41,7 @@ func (m *Mount) executeCommand(command *jobfspb.MountCommand) {
 	case *jobfspb.MountCommand_Probe:
 		err = m.forwardCloses(func(inode uint64) bool { return inode == command.Inode })
 	case *jobfspb.MountCommand_AwaitUnmappings:
-		err = m.waitForUnmappings(func(inode uint64) bool { return inode == command.Inode })
+		err = m.prepareOtherWriter(command.Inode)
 	case *jobfspb.MountCommand_NewPath:
 		if m.seenDirectories.mayContain(command.Inode) {
 			err = m.followRename(string(action.NewPath))

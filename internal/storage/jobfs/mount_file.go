@@ -38,6 +38,8 @@ type openFile struct {
 	// registered is the latest result of registerCachedPages, or nil.
 	registered           chan struct{}
 	isRegisteredWritable bool
+	// pageReadCount is the number of calls of registerCachedPages.
+	pageReadCount uint64
 	// verifiedSize, unless it is nil, was also the kernel's cached size.
 	verifiedSize *sizeVersion
 	// longAppend is set between two requests of one append.

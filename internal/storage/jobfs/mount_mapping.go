@@ -92,6 +92,7 @@ func (m *Mount) registerCachedPages(inode uint64, handle *fileHandle) <-chan str
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	file, isMapping := m.openFiles[inode], !m.config.ReportsMappings
+	file.pageReadCount++
 	isWritable := isMapping && !handle.isReadOnly
 	if file.registered != nil && (!isWritable || file.isRegisteredWritable) {
 		return file.registered

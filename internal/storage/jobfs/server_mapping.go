@@ -26,6 +26,10 @@ func (s *Server) registerMapping(c *call, mapping *jobfspb.Mapping) error {
 	if open == nil {
 		return nil
 	}
+	if mapping.DropsPages {
+		open.hasCachedPages = false
+		return nil
+	}
 	if mapping.HasEnded { // The Release request follows, and must not overtake the commands.
 		return collectMappedChanges(c)
 	}

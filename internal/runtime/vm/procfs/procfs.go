@@ -49,8 +49,13 @@ func IsProcessGone(err error) bool {
 }
 
 // ListThreads returns the sorted thread IDs of a process.
-func ListThreads(pid int) ([]int, error) {
-	directory, err := os.Open(FormatPath(pid, "task"))
+func ListThreads(pid int) ([]int, error) { return listNumberedEntries(pid, "task") }
+
+// ListDescriptorNumbers returns the sorted descriptors of a process, which may be running.
+func ListDescriptorNumbers(pid int) ([]int, error) { return listNumberedEntries(pid, "fd") }
+
+func listNumberedEntries(pid int, name string) ([]int, error) {
+	directory, err := os.Open(FormatPath(pid, name))
 	if err != nil {
 		return nil, err
 	}

@@ -100,6 +100,7 @@ func listRules(config *Config) []rule {
 			rules = append(rules, allowInjected(number), notify(number, isUnmarked))
 		}
 	}
+	rules = append(rules, listMappingRules(config)...)
 	if !config.NotifiesFlagChanges {
 		return rules
 	}

@@ -82,6 +82,9 @@ func (s *invalidationState) listTransfers(isSelected func(Transfer) bool) []Tran
 	return slices.DeleteFunc(slices.Collect(maps.Values(s.transfers)), func(t Transfer) bool { return !isSelected(t) })
 }
 
+// CountWritebacks returns the number of writebacks that were ever received.
+func (d *Device) CountWritebacks() uint64 { return d.invalidations.writebackCount.Load() }
+
 // WaitForTransfers returns once the selected ones of the transfers that the handler has received so far are answered.
 func (d *Device) WaitForTransfers(ctx context.Context, isSelected func(Transfer) bool) error {
 	for _, transfer := range d.invalidations.listTransfers(isSelected) {

@@ -1053,7 +1053,9 @@ type Mapping struct {
 	// The mount is about to fill its page cache, for a page fault or a call such as sendfile.
 	CachesPages bool `protobuf:"varint,3,opt,name=caches_pages,json=cachesPages,proto3" json:"caches_pages,omitempty"`
 	// The mount's mappings have ended without a later close. Stores that other mappings still hold are a conflict.
-	HasEnded      bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	HasEnded bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// The mount has dropped all cached pages, and sets caches_pages again before it loads any.
+	DropsPages    bool `protobuf:"varint,5,opt,name=drops_pages,json=dropsPages,proto3" json:"drops_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1114,13 @@ func (x *Mapping) GetCachesPages() bool {
 func (x *Mapping) GetHasEnded() bool {
 	if x != nil {
 		return x.HasEnded
+	}
+	return false
+}
+
+func (x *Mapping) GetDropsPages() bool {
+	if x != nil {
+		return x.DropsPages
 	}
 	return false
 }
@@ -2726,13 +2735,15 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"ObjectData\x12\x1d\n" +
 	"\n" +
-	"is_missing\x18\x01 \x01(\bR\tisMissing\"\x87\x01\n" +
+	"is_missing\x18\x01 \x01(\bR\tisMissing\"\xa8\x01\n" +
 	"\aMapping\x12\x1f\n" +
 	"\vis_writable\x18\x01 \x01(\bR\n" +
 	"isWritable\x12\x1b\n" +
 	"\tis_mapped\x18\x02 \x01(\bR\bisMapped\x12!\n" +
 	"\fcaches_pages\x18\x03 \x01(\bR\vcachesPages\x12\x1b\n" +
-	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\"\x8d\x01\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\x12\x1f\n" +
+	"\vdrops_pages\x18\x05 \x01(\bR\n" +
+	"dropsPages\"\x8d\x01\n" +
 	"\x06Attach\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12!\n" +
