@@ -32,6 +32,7 @@ const (
 	stepIntervalGrowth = 1.25
 	// maxPendingStepCount is the number of steps that the input is ahead of the output.
 	maxPendingStepCount = 2
+	crashOperation      = "crash"
 )
 
 var isFull = flag.Bool("full", false, "use more MPI implementations and operations, and run LAMMPS")
@@ -53,6 +54,8 @@ type scenario struct {
 	shellSetup string
 	// beforeOperation, if set, runs before each checkpoint, migration and restart.
 	beforeOperation func(root tree)
+	// crashesHost adds the crash of rank 1's host to the operations.
+	crashesHost bool
 	// normalize, if set, removes what differs between two runs under mpirun.
 	normalize func(root tree)
 }
@@ -122,9 +125,12 @@ func (s scenario) runDisturbed(ctx context.Context, t *testing.T, cluster *Clust
 	if *isFull {
 		operations = slices.Repeat(append(operations, "migrate 1", "migrate 1", "checkpoint"), 2)
 	}
+	if s.crashesHost {
+		operations = append(operations, "checkpoint", crashOperation)
+	}
 	expectedIncarnation := uint64(1)
 	for _, operation := range operations {
-		if operation == "restart" {
+		if operation == "restart" || operation == crashOperation {
 			expectedIncarnation++
 		}
 		if s.beforeOperation != nil {
@@ -147,8 +153,18 @@ func (s scenario) runDisturbed(ctx context.Context, t *testing.T, cluster *Clust
 	return result.Stdout, driver.input.String()
 }
 
-// runOperation runs a gang command, such as "migrate 0", on the job.
+// runOperation runs crashOperation or a gang command, such as "migrate 0", on the job.
 func runOperation(ctx context.Context, cluster *Cluster, operation string) error {
+	if operation == crashOperation {
+		status, err := cluster.GetStatus(ctx, jobName)
+		if err == nil {
+			err = cluster.KillNode(ctx, status.Ranks[1].Host)
+		}
+		if err == nil {
+			_, err = cluster.WaitForRestart(ctx, jobName, status.Incarnation)
+		}
+		return err
+	}
 	_, err := cluster.Run(ctx, slices.Insert(strings.Fields(operation), 1, jobName)...)
 	return err
 }

@@ -1,4 +1,4 @@
-// One file operation of random_files.c. A thread, a child process or the static program file_helper.c can perform it,
+// One file operation of random_files.c and random_handles.c. A thread, a child process or the static program file_helper.c can perform it,
 // because the request is in shared memory and descriptors are inherited.
 #include <errno.h>
 #include <fcntl.h>
@@ -16,7 +16,7 @@ enum { MAX_FILE_BYTES = 4 << 20, MAX_CALL_BYTES = 3 << 19, FAILED = -1 };
 
 enum request_kind {
   PWRITE, WRITE_TO_END, PWRITEV2_TO_END, STORE_TO_MAPPING, READ_TO_MAPPING, SET_SIZE,
-  PREAD, LOAD_FROM_MAPPING, SENDFILE, STAT_SIZE, SEEK_TO_END, COUNT_UNREAD, LOCK_AT_END, INCREMENT_UNDER_FCNTL, INCREMENT_UNDER_FLOCK,
+  READ_AT_OFFSET, PREAD, LOAD_FROM_MAPPING, SENDFILE, STAT_SIZE, SEEK_TO_END, COUNT_UNREAD, LOCK_AT_END, INCREMENT_UNDER_FCNTL, INCREMENT_UNDER_FLOCK,
 };
 
 struct request {
@@ -69,6 +69,7 @@ static long perform_request(struct request *request) {
     case PWRITEV2_TO_END: return pwritev2(descriptor, &(struct iovec){request->data, length}, 1, -1, RWF_APPEND) == length ? lseek(descriptor, 0, SEEK_CUR) : FAILED;
     case STORE_TO_MAPPING: case READ_TO_MAPPING: case LOAD_FROM_MAPPING: return use_mapping(request);
     case SET_SIZE: return ftruncate(descriptor, offset);
+    case READ_AT_OFFSET: return read(descriptor, request->data, length);
     case PREAD: return pread(descriptor, request->data, length, offset);
     case SENDFILE: return copy_by_sendfile(request);
     case STAT_SIZE: return fstat(descriptor, &status) == 0 ? status.st_size : FAILED;

@@ -2,13 +2,9 @@
 //
 // Every rank draws the same operations and keeps the whole model. One rank, the actor, performs each, or all ranks do at
 // once, and a barrier follows. Files stay open and mapped, and no operation refreshes the kernel's caches for the next.
-#include <limits.h>
-#include <pthread.h>
 #include <sys/param.h>
-#include <sys/wait.h>
 
-#include "file_request.h"
-#include "steps.h"
+#include "file_executor.h"
 
 // One rank maps each of the first two files for writing. All ranks map the third privately, and none maps the others.
 enum { FILE_COUNT = 5, SHARED_MAPPING_COUNT = 2, PRIVATELY_MAPPED_INDEX = 2, OPERATIONS_PER_STEP = 30, ALL_RANKS = -1 };
@@ -17,8 +13,6 @@ enum operation {
   WRITE, APPEND, APPEND_BY_FLAG, STORE, READ_INTO_MAPPING, TRUNCATE, REPLACE, REOPEN, READ, LOAD, COPY, GET_SIZE, LOCK, MOVE_DIRECTORY,
   WRITE_TOGETHER, APPEND_TOGETHER, INCREMENT_TOGETHER, OPERATION_COUNT,
 };
-
-enum executor { MAIN_THREAD, OTHER_THREAD, CHILD_PROCESS, STATIC_PROGRAM, EXECUTOR_COUNT };
 
 struct file {
   char name[16];
@@ -31,35 +25,11 @@ struct file {
 };
 
 static struct file files[FILE_COUNT];
-static struct request *request;
-static char helper_path[PATH_MAX];
-static unsigned seed;
-static enum executor executor;
-static int root_directory, parent_index, request_descriptor;
-
-static long draw_below(long limit) { return rand_r(&seed) % limit; }
-
-static void *perform_in_thread(void *unused) {
-  request->result = perform_request(request);
-  return unused;
-}
+static int root_directory, parent_index;
 
 static long execute(enum request_kind kind, struct file *file, long offset, long length) {
-  bool is_append = kind == WRITE_TO_END || kind == LOCK_AT_END;
-  request->kind = kind, request->descriptor = is_append ? file->append_descriptor : file->descriptor;
-  request->mapping = file->mapping, request->mapping_flags = file->mapping_flags, request->offset = offset, request->length = length;
-  pthread_t thread;
-  int status;
-  if (executor == MAIN_THREAD) return perform_request(request);
-  if (executor == OTHER_THREAD) {
-    CHECK(pthread_create(&thread, NULL, perform_in_thread, NULL) == 0 && pthread_join(thread, NULL) == 0);
-    return request->result;
-  }
-  pid_t child = fork();
-  if (child == 0 && executor == CHILD_PROCESS) perform_in_thread(NULL), _exit(0);
-  if (child == 0) dup2(request_descriptor, 0), execl(helper_path, "helper", NULL), _exit(1);
-  CHECK(waitpid(child, &status, 0) == child && status == 0);
-  return request->result;
+  request->mapping = file->mapping, request->mapping_flags = file->mapping_flags;
+  return execute_request(kind, kind == WRITE_TO_END || kind == LOCK_AT_END ? file->append_descriptor : file->descriptor, offset, length);
 }
 
 static bool maps_file(struct file *file) { return file->mapping_flags == MAP_PRIVATE || (file->mapping_flags && rank == file->mapping_rank); }
@@ -241,10 +211,8 @@ static void run_operation(void) {
 
 int main(int argument_count, char **arguments) {
   initialize_mpi(MPI_THREAD_FUNNELED);
-  CHECK(argument_count == 2 && (root_directory = open(".", O_RDONLY | O_DIRECTORY)) >= 0 && realpath("helper", helper_path));
-  seed = atoi(arguments[1]);
-  CHECK((request_descriptor = memfd_create("request", 0)) >= 0 && ftruncate(request_descriptor, sizeof *request) == 0);
-  CHECK((request = mmap(NULL, sizeof *request, PROT_READ | PROT_WRITE, MAP_SHARED, request_descriptor, 0)) != MAP_FAILED);
+  CHECK(argument_count == 2 && (root_directory = open(".", O_RDONLY | O_DIRECTORY)) >= 0);
+  initialize_executors(atoi(arguments[1]));
   if (rank == 0) CHECK(mkdir("first", 0755) == 0 && mkdir("second", 0755) == 0 && mkdir("first/work", 0755) == 0);
   for (int index = 0; index < FILE_COUNT; index++) {
     sprintf(files[index].name, "file-%d", index);
