@@ -26,6 +26,8 @@ type quietBenchmark struct {
 	launchCount      int
 	largeRankCount   int
 	networkDirectory string
+	filePattern      string
+	fileRunFlags     []string
 }
 
 func (b *benchmark) newQuietCommand() *cobra.Command {
@@ -35,6 +37,8 @@ func (b *benchmark) newQuietCommand() *cobra.Command {
 	flags.IntVar(&q.launchCount, "launches", 30, "pairs of jobs that the step command compares")
 	flags.IntVar(&q.largeRankCount, "ranks", 256, "ranks of the large command")
 	flags.StringVar(&q.networkDirectory, "network-directory", "", "a directory of a network file system, in which the files command also runs mpirun")
+	flags.StringVar(&q.filePattern, "cases", "", "a regular expression that selects cases of the files command")
+	flags.StringSliceVar(&q.fileRunFlags, "run-flags", nil, "further flags of gang run for a pair of ranks, such as --publish=.")
 	parent.AddCommand(
 		b.newMeasuringCommand("step", "Compare step time and launch time with mpirun", q.measureSteps),
 		b.newMeasuringCommand("files", "Compare the job directory with mpirun on the page cache", q.measureFiles),
@@ -102,6 +106,8 @@ type guestRun struct {
 type guestResult struct {
 	printed []float64
 	latency float64
+	// endTime is the time from then until the command exited, or 0 under mpirun.
+	endTime float64
 }
 
 func startUnderGang(ctx context.Context, cluster *testcluster.Cluster, directory string, arguments ...string) (*guestRun, error) {
@@ -109,7 +115,7 @@ func startUnderGang(ctx context.Context, cluster *testcluster.Cluster, directory
 }
 
 func (p rankPair) startUnderGang(ctx context.Context, directory string, guest []string) (*guestRun, error) {
-	return startUnderGang(ctx, p.cluster, directory, append([]string{"-n", "2", "--"}, guest...)...)
+	return startUnderGang(ctx, p.cluster, directory, slices.Concat(p.fileRunFlags, []string{"-n", "2", "--"}, guest)...)
 }
 
 func (p rankPair) startUnderMpirun(ctx context.Context, directory string, guest []string) (*guestRun, error) {
@@ -144,6 +150,7 @@ func (r *guestRun) waitForResult(ctx context.Context) (result guestResult, err e
 		return result, err
 	}
 	_, exitErr := r.process.WaitForSuccess()
+	result.endTime = 1e3*time.Since(r.startTime).Seconds() - result.latency
 	return result, errors.Join(err, exitErr)
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 )
 
@@ -20,6 +21,7 @@ var fileCases = []fileCase{
 	{"write", 20_000, 100}, {"write", 2000, 64 * kibibyte}, {"write", 256, mebibyte},
 	{"read", 128, mebibyte}, {"create", 1000, 100}, {"stat", 10_000, 1},
 	{"append", 5000, 100}, {"update", 10_000, 4 * kibibyte}, {"reread", 128, mebibyte}, {"reread", 16_000, 8 * kibibyte}, {"record", 20_000, 800},
+	{"rename", 1000, 100}, {"leave", 0, 1}, {"leave", 750, 16 * kibibyte}, {"leave", 64, mebibyte}, {"leave", 1, 64 * mebibyte},
 }
 
 func (c fileCase) String() string { return fmt.Sprintf("%s %d x %d B", c.operation, c.count, c.bytes) }
@@ -53,12 +55,19 @@ func (q *quietBenchmark) measureFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	pattern, err := regexp.Compile(q.filePattern)
+	if err != nil {
+		return err
+	}
 	return q.runWithRankPair(ctx, 1, func(ctx context.Context, pair rankPair) error {
 		runners := []fileRunner{{"gang", pair.startUnderGang, q.directory}, {"page cache", pair.startUnderMpirun, q.directory}}
 		if q.networkDirectory != "" {
 			runners = append(runners, fileRunner{"network", pair.startUnderMpirun, q.networkDirectory})
 		}
 		for _, c := range fileCases {
+			if !pattern.MatchString(c.String()) {
+				continue
+			}
 			if err := pair.compareFileCase(ctx, program, c, runners); err != nil {
 				return fmt.Errorf("%s: %w", c, err)
 			}
@@ -68,6 +77,9 @@ func (q *quietBenchmark) measureFiles(ctx context.Context) error {
 }
 
 func (p rankPair) compareFileCase(ctx context.Context, program string, c fileCase, runners []fileRunner) error {
+	if c.operation == "leave" {
+		runners = runners[:1]
+	}
 	times := make([][]float64, len(runners))
 	for range p.repeatCount {
 		for index, runner := range runners {
@@ -93,5 +105,8 @@ func (r fileRunner) runCase(ctx context.Context, program string, c fileCase) (mi
 		return 0, err
 	}
 	result, err := runGuest(ctx, r.start, directory, c.listArguments(program))
+	if c.operation == "leave" { // The figure is the time that the job takes to save and return these files.
+		return result.endTime, err
+	}
 	return computeAverage(result.printed), err
 }

@@ -4,6 +4,8 @@
 //   write   COUNT writes of BYTES to a file of the rank's own, and its close
 //   read    COUNT reads of BYTES from the file "input", whose block i is filled with 1 + i % 255
 //   create  COUNT new files of BYTES each
+//   leave   the same, and the files stay as the output
+//   rename  COUNT renames of a file of BYTES
 //   append  COUNT times open, append BYTES and close
 //   update  COUNT times read a block of BYTES and then write it, as netCDF does
 //   reread  COUNT reads of BYTES from a file that the rank has just written
@@ -78,10 +80,11 @@ static void write_records(long record_count, char *block, long length) {
 
 static double measure_operation(const char *operation, long count, long length) {
 #define IS(name) (strcmp(operation, name) == 0)
-  long file_count = IS("create") ? count : IS("write") || IS("append") || IS("update") || IS("reread");
+  long file_count = IS("create") || IS("leave") ? count : IS("write") || IS("append") || IS("update") || IS("reread");
   char *block = memset(malloc(2 * length), 0, 2 * length);
   struct stat status;
   if (IS("reread")) write_file(format_path(0), rank, count, block, length);
+  if (IS("rename")) write_file(format_path(0), rank, 1, block, length);
   MPI_Barrier(MPI_COMM_WORLD);
   double start_time = MPI_Wtime();
   for (long index = 0; index < file_count; index++) {
@@ -89,6 +92,11 @@ static double measure_operation(const char *operation, long count, long length) 
         format_path(index), rank + index, count / file_count, block, length);
   }
   if (IS("read")) verify_file("input", 0, count, block, length);
+  for (long index = 0; IS("rename") && index < count; index++) {
+    char previous_path[64];
+    strcpy(previous_path, format_path(index));
+    require_success(rename(previous_path, format_path(index + 1)) == 0, "rename");
+  }
   if (IS("record")) write_records(count, block, length);
   for (long index = 0; IS("stat") && index < count; index++) require_success(stat("input", &status) == 0, "stat");
   MPI_Barrier(MPI_COMM_WORLD);
@@ -96,7 +104,7 @@ static double measure_operation(const char *operation, long count, long length) 
 
   for (long index = 0; index < file_count; index++) {
     verify_file(format_path(index), rank + index, count / file_count, block, length);
-    require_success(unlink(format_path(index)) == 0, "unlink");
+    require_success(IS("leave") || unlink(format_path(index)) == 0, "unlink");
   }
   if (IS("record") && rank == 0) verify_file("records", 0, count * rank_count, block, length), require_success(unlink("records") == 0, "unlink");
   free(block);
