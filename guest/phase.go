@@ -20,12 +20,16 @@ type CallState struct {
 	Phase Phase
 	// CallMark changes when a call begins or returns, and BlockMark when a wait within a call blocks or wakes.
 	CallMark, BlockMark uint64
+	// CallCount counts the completed calls that do not only test for completion.
+	CallCount uint64
+	// TestCycleCount rises about 25 times a second while a loop of tests returns to the same registers and stack.
+	TestCycleCount uint64
 }
 
 // ReadCallState returns the page's current state.
 func (p *TimingPage) ReadCallState() CallState {
 	page := p.readPage().page
-	state := CallState{CallMark: uint64(page.InsideMPI), BlockMark: uint64(page.Blocked)}
+	state := CallState{CallMark: uint64(page.InsideMPI), BlockMark: uint64(page.Blocked), CallCount: page.CallCount, TestCycleCount: page.TestCycleCount}
 	switch {
 	case page.InsideMPI == 0:
 	case page.InsideMPI&1 != 0:

@@ -38,6 +38,7 @@ type pageLayout struct {
 	CallTicks       uint64
 	GapCounts       [gapBucketCount]uint64
 	MemoryProbes    uint64
+	TestCycleCount  uint64
 }
 
 // stopwatch mirrors the type of that name in src/library.h.
@@ -72,6 +73,7 @@ type TimingPage struct {
 	totals       *stragglerpb.RankSample // nil while the guest publishes nothing
 	process      *processReader          // nil exactly when totals is nil
 	gapWeights   [gapBucketCount]float64
+	untimed      *untimedProcess // nil unless SampleUntimed has been called
 }
 
 // CreateTimingPage creates a new page at hostPath, replacing any file there. Every user can write
@@ -130,6 +132,7 @@ func (p *TimingPage) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.endEpoch()
+	p.endUntimedEpoch()
 	_ = p.file.Close() // The contents are of no further use.
 }
 

@@ -13,12 +13,26 @@ A job whose ranks were all blocked in MPI showed a goodput of 99%, and a checkpo
 | No call completes for many step times | A serial phase, a wait for input and the script between two steps look the same |
 | A high share of time in MPI | A search that probes for messages in its inner loop has that too |
 | Every rank in the same call | Also true of a long transfer, MPI-IO, a user's reduction, and a main thread that waits while others compute |
-| **That, and no bytes on the streams, no file traffic, no CPU in other threads, and polling rather than computing** | Chosen. It misses loops around `MPI_Test`, and threads that spin |
+| **That, and no bytes on the streams, no file traffic, no CPU in other threads, and polling rather than computing** | Chosen. It misses threads that spin. Loops of tests are below |
 
 The stopwatch word of the timing page identifies a call, so the guest library did not change. A restored rank has a new page, and a deadlocked one never writes to it, so the image carries the phase.
 Only a rank that has stayed in one call for 2 s costs a reading of /proc and of its sockets.
 
 The first version took any change of the file counters for work. A cut changes them, so no job with cuts less than 20 s apart was found. They now have thresholds.
+
+## Loops of tests
+
+`while (!done) MPI_Test(...)` enters and leaves MPI millions of times a second, and so does a search that probes for messages in its inner loop.
+
+| Signal | Why not, or why |
+|---|---|
+| Only tests, and a high share of time in MPI | A test costs more than a cheap iteration of a search, so both have over 80% |
+| No page of memory changes | MPI counts its own polls |
+| **The caller's callee-saved registers and 1 KiB of its stack recur** | Chosen. A computation changes at least its loop index. The library records one state in every 40 ms and compares later tests with it, so a loop over several requests is found too |
+| The same, but one word may differ | Would find a loop that counts its iterations. That is also a search that has had no hit yet, and `--stall-timeout` would end it |
+
+A loop that reads the clock may end by itself, and one that computes for half of its time may keep its state in the heap, as an interpreter does. Neither counts.
+Whether any other loop will end is the halting problem, so a counting loop stays unreported.
 
 ## The checkpoint
 

@@ -6,6 +6,7 @@
 
 #include "library.h"
 #include "pmi.h"
+#include "test_loops.h"
 
 // Every intercepted function takes at most 12 integers or pointers. Passing more is harmless.
 typedef int mpi_entry_point(long, long, long, long, long, long, long, long, long, long, long, long);
@@ -18,7 +19,7 @@ bool has_local_peers;
 
 // The timed thread's totals. They are kept here because the page can be replaced.
 static struct {
-  uint64_t pid, call_count, call_ticks, last_exit_ticks, memory_probes, last_probe_ticks;
+  uint64_t pid, call_count, call_ticks, last_exit_ticks, memory_probes, last_probe_ticks, test_cycle_count, test_state_ticks;
   stopwatch inside_mpi;
   bool can_probe;
 } totals;
@@ -72,7 +73,17 @@ static void record_exit(void) {
   timing_page->call_count = totals.call_count;
   timing_page->call_ticks = totals.call_ticks;
   timing_page->memory_probes = totals.memory_probes;
+  timing_page->test_cycle_count = totals.test_cycle_count;
   timing_page->pid = totals.pid;
+}
+
+// Looks for one cycle in each probe interval, so that most tests cost one comparison.
+static void record_test(const struct saved_registers *registers, const long *stack_pointer) {
+  if (has_test_state_recurred(registers, stack_pointer)) totals.test_cycle_count++;
+  if (totals.test_state_ticks != totals.last_probe_ticks) {
+    totals.test_state_ticks = totals.last_probe_ticks;
+    record_test_state(registers, stack_pointer);
+  }
 }
 
 static void enter_mpi(long kind) {
@@ -104,7 +115,7 @@ static void leave_mpi(long kind) {
 // Called by every trampoline, with the caller's six register arguments and its stack arguments,
 // which follow the return address.
 int intercept_call(long a, long b, long c, long d, long e, long f, struct mpi_function *function,
-                   const long *rest) {
+                   const long *rest, struct saved_registers registers) {
   mpi_entry_point *call = function->address ?: find_mpi_function(function, (const void *)rest[-1]);
   if (function->kind == CALL_SPAWN) {
     int error = refuse_spawn(call, function->name, (long[]){a, b, c, d, e, f, rest[0], rest[1], rest[2]});
@@ -115,6 +126,7 @@ int intercept_call(long a, long b, long c, long d, long e, long f, struct mpi_fu
   if (is_outermost && function->kind == CALL_INITIALIZE) recover_pmi_socket(), refuse_second_program();
   if (is_outermost && function->kind == CALL_SESSION) recover_pmi_socket();
   if (is_outermost) enter_mpi(function->kind);
+  if (is_outermost && function->kind == CALL_TESTING && this_thread.is_timed) record_test(&registers, rest - 1);
   int result = call(a, b, c, d, e, f, rest[0], rest[1], rest[2], rest[3], rest[4], rest[5]);
   if (is_outermost) leave_mpi(function->kind);
   if (is_outermost && function->kind == CALL_INITIALIZE && result == 0) {

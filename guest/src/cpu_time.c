@@ -13,6 +13,7 @@
 
 #include "kernel_amd64.h"
 #include "library.h"
+#include "test_loops.h"
 
 enum { MICROSECONDS_PER_SECOND = 1000000, MICROSECONDS_PER_CLOCK_TICK = 10000 };
 // The fields of a clock from clock_getcpuclockid or pthread_getcpuclockid.
@@ -116,6 +117,7 @@ static __attribute__((noinline)) int read_cpu_clock(clockid_t clock, struct time
 }
 
 EXPORT int clock_gettime(clockid_t clock, struct timespec *time) {
+  if (!this_thread.is_inside_mpi) has_read_clock = true;
   bool is_cpu_clock = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID || (clock < 0 && (clock & CLOCK_TYPE_MASK) == CLOCK_TYPE_SCHEDULER);
   if (is_cpu_clock) return read_cpu_clock(clock, time);
   // A cut can come while a signal handler has interrupted the vDSO, which then adds the offset of the new

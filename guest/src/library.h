@@ -69,6 +69,7 @@ struct timing_page {
   uint64_t gap_counts[64];
   // Each memory probe adds its ticks << 16, plus 1. One word holds both sums, so they agree.
   uint64_t memory_probes;
+  uint64_t test_cycle_count;  // See test_loops.h.
   // The second half of the page is written by the agent (../cpu_time.go). An ID of zero ends the list.
   _Alignas(2048) struct cpu_time earlier_times[MAX_EARLIER_TIME_COUNT];
 };

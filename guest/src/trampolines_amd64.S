@@ -5,17 +5,23 @@
 #include "call_kinds.h"
 
         .text
-// Calls intercept_call with the register arguments unchanged, then %r11 and the stack arguments.
+// Calls intercept_call with the register arguments unchanged, then %r11, the stack arguments and the callee-saved registers.
 dispatch_call:
         .cfi_startproc
         lea     8(%rsp), %rax
-        sub     $24, %rsp
-        .cfi_adjust_cfa_offset 24
+        sub     $72, %rsp
+        .cfi_adjust_cfa_offset 72
         mov     %r11, (%rsp)
         mov     %rax, 8(%rsp)
+        mov     %rbx, 16(%rsp)
+        mov     %rbp, 24(%rsp)
+        mov     %r12, 32(%rsp)
+        mov     %r13, 40(%rsp)
+        mov     %r14, 48(%rsp)
+        mov     %r15, 56(%rsp)
         call    intercept_call
-        add     $24, %rsp
-        .cfi_adjust_cfa_offset -24
+        add     $72, %rsp
+        .cfi_adjust_cfa_offset -72
         ret
         .cfi_endproc
 

@@ -30,7 +30,7 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 		c.ledger.AddHold(elapsed)
 		return
 	}
-	interval := goodput.Interval{Duration: elapsed, StallShare: c.mitigator.GetStallShare()}
+	interval := goodput.Interval{Duration: elapsed, StallShare: c.mitigator.GetStallShare(), Load: c.mitigator.GetLoad()}
 	switch pause := c.getPause(); {
 	case pause == checkpointPause || c.ending.phase == endStopped:
 		interval.Activity, interval.IsPaused = goodput.Checkpoint, true

@@ -48,6 +48,8 @@ type Interval struct {
 	// StallShare is the detector's estimate of the loss to noise. It counts where none can be measured.
 	StallShare float64
 	Wait       Wait
+	// Load is the most foreign work on any host of the job, in CPUs. It may have a constant part.
+	Load float64
 }
 
 // total is the sum of one activity's intervals in which progress was visible.
@@ -75,6 +77,7 @@ type Ledger struct {
 	// undecidedSeconds is the time of the latest intervals with MayBeStalled.
 	undecidedSeconds float64
 	slowdowns        slowdownMeter
+	loads            loadMeter
 
 	ranks []rankState
 	// guestPIDs has the last MPI process of each rank.
@@ -97,7 +100,7 @@ func (l *Ledger) Observe(sample *stragglerpb.RankSample) {
 	if pid := sample.GuestPid; pid != 0 && pid != l.guestPIDs[sample.Rank] {
 		l.guestPIDs[sample.Rank] = pid
 		if l.computeQuietRate() > 0 {
-			l.closed, l.quietRate, l.totals = l.ComputeAccount(), 0, [activityCount]total{}
+			l.closePeriod(0)
 		}
 	}
 	rank := &l.ranks[sample.Rank]
@@ -113,7 +116,11 @@ func (l *Ledger) Observe(sample *stragglerpb.RankSample) {
 	rank.directoryShare = computeShare(sample.DirectoryWaitNanoseconds - previous.DirectoryWaitNanoseconds)
 	callCount := sample.CallCount - previous.CallCount
 	if l.activity == Quiet && l.isProgressVisible {
-		l.slowdowns.observe(time.Duration(elapsed).Seconds(), rank.mpiShare, rank.directoryShare, callCount, sample.StepCount-previous.StepCount)
+		// A wait for the CPU is a loss, and no computation.
+		delayShare := computeShare(sample.RunDelayNanoseconds - previous.RunDelayNanoseconds)
+		waitShare := rank.mpiShare + delayShare*(1-rank.mpiShare)
+		l.slowdowns.observe(time.Duration(elapsed).Seconds(), waitShare, rank.directoryShare, callCount, sample.StepCount-previous.StepCount)
+		l.loads.addCalls(float64(max(callCount, 0)))
 	}
 	if callCount <= 0 {
 		rank.callGap += time.Duration(float64(elapsed) * min(1-rank.mpiShare, computeShare(sample.CpuNanoseconds-previous.CpuNanoseconds)))
@@ -170,14 +177,20 @@ func (l *Ledger) Add(interval Interval) {
 	sum.seconds += seconds
 	sum.stallSeconds += stallSeconds
 	if interval.Activity == Quiet {
+		l.loads.addTime(seconds, interval.Load)
 		isFirstPeriod := l.quietRate == 0
 		lostSeconds := min(l.slowdowns.add(seconds, len(l.ranks), isFirstPeriod), sum.seconds)
 		sum.seconds -= lostSeconds
 		l.closed.UnexplainedSeconds += lostSeconds
 	}
-	if l.totals[Quiet].seconds >= periodQuietSeconds || l.sumSeconds() >= maxPeriodSeconds {
-		l.closed, l.quietRate, l.totals = l.ComputeAccount(), l.computeQuietRate(), [activityCount]total{}
+	if min(l.totals[Quiet].seconds, l.loads.sumUnloadedSeconds()) >= periodQuietSeconds || l.sumSeconds() >= maxPeriodSeconds {
+		l.closePeriod(l.computeQuietRate())
 	}
+}
+
+func (l *Ledger) closePeriod(quietRate float64) {
+	l.closed, l.quietRate, l.totals = l.ComputeAccount(), quietRate, [activityCount]total{}
+	l.loads.closePeriod()
 }
 
 func (l *Ledger) sumSeconds() (seconds float64) {
@@ -189,7 +202,7 @@ func (l *Ledger) sumSeconds() (seconds float64) {
 
 func (l *Ledger) computeQuietRate() float64 {
 	if quiet := l.totals[Quiet]; quiet.seconds >= minQuietSeconds {
-		return quiet.callCount / quiet.seconds
+		return max(quiet.callCount/quiet.seconds, l.loads.computeUnloadedRate())
 	}
 	return l.quietRate
 }
@@ -213,6 +226,9 @@ func (l *Ledger) GetRunTime() time.Duration { return l.closed.GetRunTime() }
 func (l *Ledger) ComputeAccount() *gangpb.TimeAccount {
 	open := &gangpb.TimeAccount{
 		CheckpointSeconds: l.computeLoss(Checkpoint), MigrationSeconds: l.computeLoss(Migration), StragglerSeconds: l.computeLoss(Noise),
+	}
+	if l.totals[Quiet].seconds >= minQuietSeconds {
+		open.StragglerSeconds += l.computeLoss(Quiet)
 	}
 	open.ProductiveSeconds = l.undecidedSeconds + max(0, l.sumSeconds()-open.CheckpointSeconds-open.MigrationSeconds-open.StragglerSeconds)
 	return l.closed.Add(open)

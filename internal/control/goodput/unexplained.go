@@ -65,9 +65,9 @@ type slowdownMeter struct {
 }
 
 // observe takes the difference between two samples of one rank. Its waits for the job directory have their own account.
-func (m *slowdownMeter) observe(seconds, mpiShare, directoryShare float64, callCount, stepCount int64) {
+func (m *slowdownMeter) observe(seconds, waitShare, directoryShare float64, callCount, stepCount int64) {
 	m.open.sampledSeconds += seconds * (1 - directoryShare)
-	m.open.computeSeconds += seconds * max(1-mpiShare-directoryShare, 0)
+	m.open.computeSeconds += seconds * max(1-waitShare-directoryShare, 0)
 	m.open.callCount += float64(max(callCount, 0))
 	m.open.stepCount += float64(max(stepCount, 0))
 }

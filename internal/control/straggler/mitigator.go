@@ -143,6 +143,9 @@ func (m *Mitigator) ReportOutcome(now time.Time, action Action, outcome Outcome)
 // GetStallShare returns the share of its running time that the job now loses to stragglers.
 func (m *Mitigator) GetStallShare() float64 { return m.stallShare }
 
+// GetLoad returns the most foreign work on any host of the job, in CPUs, whether or not it does harm.
+func (m *Mitigator) GetLoad() float64 { return m.detector.GetLoad() }
+
 // IsDisturbed reports whether a host of the job has a straggler, a throttle or new load of unknown effect.
 func (m *Mitigator) IsDisturbed() bool {
 	for _, host := range m.hosts {

@@ -93,12 +93,13 @@ func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit 
 		isStrong := min(e.worst.StallShare, e.stall.Seconds()/now.Sub(e.onset).Seconds()) >= strongStallShare
 		isDistinct := isStrong || !m.isTransferring || m.isMovingFrom(host)
 		switch age := now.Sub(e.onset); {
-		case isStrong && e.worst.Cause == detection.CauseCPU && e.worst.IsDedicated:
+		case isStrong && e.worst.Cause == detection.CauseCPU && e.worst.IsDedicated && !e.worst.IsUntimed:
 			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
 		case isDistinct && e.worst.HasVisibleSource && loss.IsSignificant:
 			return moveBenefit{episode: e, lossShare: min(loss.Share, e.worst.StallShare)}
 		case isDistinct && e.worst.Cause == detection.CauseCPU && !loss.IsKnown:
 			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
+		case e.worst.IsUntimed && loss.IsKnown && !loss.IsSignificant:
 		case age >= lastingAge && e.stall.Seconds() >= detection.MinStallShare*age.Seconds():
 			return moveBenefit{episode: e, lossShare: e.stall.Seconds() / age.Seconds()}
 		}

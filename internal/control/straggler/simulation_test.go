@@ -87,6 +87,8 @@ type simulation struct {
 	isCommoditySaturated bool
 	// isSaving slows the network of all hosts, as a save can.
 	isSaving bool
+	// isUntimed: the ranks are of a static program, and poll for as long as they wait.
+	isUntimed bool
 
 	mitigator *Mitigator
 	random    *rand.Rand
@@ -284,11 +286,24 @@ func (s *simulation) advanceRank(index int, d disturbance) {
 	}
 	waiting := span - computing
 	polling := min(waiting, float64(max(0, spinTime-rank.waitTime)))
+	if s.isUntimed {
+		polling = waiting
+	}
 	rank.waitTime += time.Duration(waiting)
 	rank.sample.MpiNanoseconds += int64(waiting)
 	rank.sample.BlockedNanoseconds += int64(waiting - polling)
 	rank.sample.CpuNanoseconds += int64(polling / (1 + d.cpu))
 	rank.sample.RunDelayNanoseconds += int64(polling * d.cpu / (1 + d.cpu))
+}
+
+func (s *simulation) copySample(sample *stragglerpb.RankSample) *stragglerpb.RankSample {
+	if !s.isUntimed {
+		return proto.CloneOf(sample)
+	}
+	return &stragglerpb.RankSample{
+		Rank: sample.Rank, Epoch: sample.Epoch, DedicatedCpus: sample.DedicatedCpus, ElapsedNanoseconds: sample.ElapsedNanoseconds, IsUntimed: true,
+		CpuNanoseconds: sample.CpuNanoseconds, RunDelayNanoseconds: sample.RunDelayNanoseconds, CallCount: sample.CallCount,
+	}
 }
 
 // report ends one sample interval.
@@ -300,7 +315,7 @@ func (s *simulation) report(disturbances []disturbance) {
 		if samples[rank.host] == nil {
 			hosts = append(hosts, rank.host)
 		}
-		samples[rank.host] = append(samples[rank.host], proto.CloneOf(rank.sample))
+		samples[rank.host] = append(samples[rank.host], s.copySample(rank.sample))
 		d, w := disturbances[index], worst[rank.host]
 		worst[rank.host] = disturbance{
 			memory: max(d.memory, w.memory), io: max(d.io, w.io), steal: max(d.steal, w.steal),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/control/straggler/detection"
@@ -59,9 +60,7 @@ func computeLoad(n detection.Neighbor) float64 { return n.CPUs + n.DiskBytesPerS
 // before an older one, and then the heaviest user of the resource in question.
 func (m *Mitigator) selectNeighbor(now time.Time, host *hostState) (neighbor detection.Neighbor, exists bool) {
 	cause := host.episode.worst.Cause
-	if cause == detection.CauseCPU && m.detector.GetSignals(host.name).GetCommodityConfined() {
-		return neighbor, false
-	}
+	isZoneHarmless := cause == detection.CauseCPU && m.detector.GetSignals(host.name).GetCommodityConfined()
 	// A weak loss that was found before a neighbor started is not that neighbor's.
 	mayBeLate := cause == detection.CauseCommodity || host.episode.worst.StallShare >= strongStallShare
 	var minCPUs float64
@@ -72,7 +71,7 @@ func (m *Mitigator) selectNeighbor(now time.Time, host *hostState) (neighbor det
 	}
 	candidates := slices.DeleteFunc(slices.Clone(m.detector.ListNeighbors(host.name)), func(n detection.Neighbor) bool {
 		isLate := !mayBeLate && n.AgeSeconds < now.Sub(host.episode.start).Seconds()
-		return isLate || n.CPUs < minCPUs || computeLoad(n) < minNeighborLoad || host.findThrottle(n.Name) != nil || host.throttleBackoffs[n.Name].isActive(now)
+		return isLate || isZoneHarmless && !isCgroup(n.Name) || n.CPUs < minCPUs || computeLoad(n) < minNeighborLoad || host.findThrottle(n.Name) != nil || host.throttleBackoffs[n.Name].isActive(now)
 	})
 	if len(candidates) == 0 {
 		return neighbor, false
@@ -245,7 +244,13 @@ func (h *hostState) delayThrottle(now time.Time, neighbor string) {
 	h.throttleBackoffs[neighbor] = h.throttleBackoffs[neighbor].extend(now, harmlessDelay)
 }
 
+// isCgroup reports whether the neighbor is one of the operator's neighbor_cgroups, which no cpuset confines.
+func isCgroup(name string) bool { return strings.HasPrefix(name, "/") }
+
 func describeNeighbor(name string) string {
+	if isCgroup(name) {
+		return "cgroup " + name
+	}
 	if name == stragglerpb.UnregisteredWork {
 		return "the work that joined the commodity zone"
 	}

@@ -61,7 +61,7 @@ func (r *Recorder) Observe(now time.Time, sample *stragglerpb.RankSample, isStop
 	isComparable := previous.GetEpoch() != 0 && previous.Epoch == sample.Epoch && previous.ElapsedNanoseconds < sample.ElapsedNanoseconds
 	for _, l := range r.levels {
 		l.advance(now)
-		if isComparable && !isStopped {
+		if isComparable && !isStopped && !sample.IsUntimed {
 			total := &l.ranks[sample.Rank]
 			total.elapsedNanoseconds += sample.ElapsedNanoseconds - previous.ElapsedNanoseconds
 			total.mpiNanoseconds += sample.MpiNanoseconds - previous.MpiNanoseconds

@@ -27,6 +27,7 @@ type member struct {
 	stopObserving    func()
 	channels         *channels
 	waits            waitTracker
+	untimed          untimedTracker
 	// memoryBytes is the anonymous memory of the rank's processes.
 	memoryBytes atomic.Uint64
 	// earlierTaskFailureCount comes from the image from which the rank was restored.
@@ -186,7 +187,7 @@ func (r *Rank) sampleMember(m *member) *stragglerpb.RankSample {
 	if !isRunning {
 		return nil
 	}
-	sample := m.timing.Sample(pid)
+	sample := r.sampleTiming(m, pid)
 	sample.Rank, sample.CoreNoise = uint32(m.rank), float32(m.slot.GetCoreNoise())
 	sample.DirectoryWaitNanoseconds = r.mount.GetWaitTime().Nanoseconds()
 	r.addWaitState(m, pid, sample)

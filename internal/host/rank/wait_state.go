@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gang-cluster/gang/guest"
@@ -25,6 +26,10 @@ const (
 	// A thread that polls spends at least minPollingSystemShare of its CPU time in the kernel.
 	minPollingSystemShare = 0.05
 	ticksPerSecond        = 100
+	// A rank is in a loop of tests until it has shown no cycle for maxCycleGap. It may sleep between two tests.
+	maxCycleGap = 3 * time.Second
+	// Such a loop may compute outside MPI for maxLoopShare of the time. Beyond that, its state may be in the heap.
+	maxLoopShare = 0.5
 
 	waitActive   = stragglerpb.WaitState_WAIT_STATE_ACTIVE
 	waitWaiting  = stragglerpb.WaitState_WAIT_STATE_WAITING
@@ -44,17 +49,22 @@ type inspection struct {
 	fileBytes        int64
 	directoryWait    time.Duration
 	hasBytesInFlight bool
+	// computeTime is the time in which the rank was runnable outside MPI calls.
+	computeTime time.Duration
 }
 
 // showsWork reports whether the rank has moved data or computed since previous.
-func (i inspection) showsWork(previous inspection, phase guest.Phase) bool {
+func (i inspection) showsWork(previous inspection, phase guest.Phase, isInTestLoop bool) bool {
 	elapsedSeconds := i.time.Sub(previous.time).Seconds()
 	idleTicks := int64(maxIdleShare * elapsedSeconds * ticksPerSecond)
 	usesFiles := float64(i.fileBytes-previous.fileBytes) > maxIdleBytesPerSecond*elapsedSeconds || (i.directoryWait-previous.directoryWait).Seconds() > maxIdleShare*elapsedSeconds
 	userTicks, systemTicks := i.userTicks-previous.userTicks, i.systemTicks-previous.systemTicks
 	isPolling := i.blockMark != previous.blockMark || float64(systemTicks) >= minPollingSystemShare*float64(userTicks)
-	return usesFiles || i.streamMark != previous.streamMark || i.hasBytesInFlight || i.otherTicks-previous.otherTicks > idleTicks ||
-		phase == guest.PhaseInsideMPI && userTicks > 0 && !isPolling
+	isComputing := phase == guest.PhaseInsideMPI && userTicks > 0 && !isPolling
+	if isInTestLoop {
+		isComputing = (i.computeTime - previous.computeTime).Seconds() > maxLoopShare*elapsedSeconds
+	}
+	return usesFiles || i.streamMark != previous.streamMark || i.hasBytesInFlight || i.otherTicks-previous.otherTicks > idleTicks || isComputing
 }
 
 // waitTracker computes a rank's RankSample.wait_state. See journal/stalled-jobs.md.
@@ -62,13 +72,16 @@ type waitTracker struct {
 	// restoredPhase is the guest.Phase in the image from which the rank was restored.
 	restoredPhase atomic.Int32
 
-	mu       sync.Mutex
-	callMark uint64
-	// inspectionTime is that of the latest inspection or change of callMark.
+	mu sync.Mutex
+	// previous is the state at the last update, and cycleTime when its TestCycleCount last changed since its CallCount did.
+	previous  guest.CallState
+	cycleTime time.Time
+	// inspectionTime is that of the latest inspection or sign of progress.
 	inspectionTime time.Time
-	// latest is nil until the first inspection with this callMark.
-	latest    *inspection
-	isWorking bool
+	// latest is nil until the first inspection since that sign.
+	latest *inspection
+	// isCompared is set once isWorking is the result of two inspections.
+	isWorking, isCompared bool
 }
 
 func (w *waitTracker) getPhase(call guest.CallState) guest.Phase {
@@ -80,8 +93,18 @@ func (w *waitTracker) update(now time.Time, call guest.CallState, hasSteps bool,
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	phase := w.getPhase(call)
-	if call.CallMark != w.callMark || w.inspectionTime.IsZero() {
-		w.callMark, w.inspectionTime, w.latest, w.isWorking = call.CallMark, now, nil, false
+	previous := w.previous
+	if w.previous = call; call.CallCount != previous.CallCount {
+		w.cycleTime = time.Time{}
+	} else if call.TestCycleCount != previous.TestCycleCount {
+		w.cycleTime = now
+	}
+	isInTestLoop := now.Sub(w.cycleTime) <= maxCycleGap && phase != guest.PhaseFinalized
+	if isInTestLoop {
+		phase = guest.PhaseInsideMPI
+	}
+	if call.CallMark != previous.CallMark && !isInTestLoop || w.inspectionTime.IsZero() {
+		w.inspectionTime, w.latest, w.isWorking, w.isCompared = now, nil, false, false
 		return waitActive
 	}
 	if !hasSteps && phase != guest.PhaseInsideMPI && phase != guest.PhaseFinalized {
@@ -90,12 +113,13 @@ func (w *waitTracker) update(now time.Time, call guest.CallState, hasSteps bool,
 	if now.Sub(w.inspectionTime) >= inspectionInterval {
 		current := inspect()
 		current.time, current.blockMark = now, call.BlockMark
-		w.isWorking = w.latest != nil && current.showsWork(*w.latest, phase)
+		w.isCompared = w.latest != nil
+		w.isWorking = w.isCompared && current.showsWork(*w.latest, phase, isInTestLoop)
 		w.inspectionTime, w.latest = now, &current
 	}
 	hasEnded := w.latest != nil && !w.latest.hasMPIProcess
 	switch {
-	case w.isWorking:
+	case w.isWorking, isInTestLoop && !w.isCompared:
 		return waitActive
 	case hasSteps && hasEnded || !hasSteps && phase == guest.PhaseFinalized:
 		return waitFinished
@@ -112,18 +136,23 @@ func (r *Rank) addWaitState(m *member, pid int, sample *stragglerpb.RankSample) 
 		result := m.inspectProcesses(pid)
 		result.streamMark, result.hasBytesInFlight = r.endpoint.ReadTransferState()
 		result.fileBytes, result.directoryWait = sample.FileBytes, time.Duration(sample.DirectoryWaitNanoseconds)
+		result.computeTime = time.Duration(sample.CpuNanoseconds + sample.RunDelayNanoseconds - sample.MpiNanoseconds)
 		return result
 	})
 }
 
-func (m *member) inspectProcesses(mainPID int) (result inspection) {
+func (m *member) listProcesses(mainPID int) []int {
 	pids := proctree.ListTree(mainPID)
 	for _, pid := range m.slot.ListProcesses() {
 		if !slices.Contains(pids, pid) {
 			pids = append(pids, pid)
 		}
 	}
-	for _, pid := range pids {
+	return pids
+}
+
+func (m *member) inspectProcesses(mainPID int) (result inspection) {
+	for _, pid := range m.listProcesses(mainPID) {
 		stat, _ := proctree.ReadStat(pid) // A process that has exited counts in its parent.
 		result.otherTicks += stat.CPUTicks
 		if !result.hasMPIProcess && m.mapsTimingPage(pid) {
@@ -138,7 +167,8 @@ func (m *member) inspectProcesses(mainPID int) (result inspection) {
 func (m *member) mapsTimingPage(pid int) bool {
 	mappings, _ := procfs.ReadMappings(pid)
 	return slices.ContainsFunc(mappings, func(mapping procfs.Mapping) bool {
-		return mapping.IsShared && m.timing.IsFile(mapping.Device, mapping.Inode)
+		// Any process that reads its CPU time maps the page read-only.
+		return mapping.IsShared && mapping.Protection&syscall.PROT_WRITE != 0 && m.timing.IsFile(mapping.Device, mapping.Inode)
 	})
 }
 

@@ -113,7 +113,10 @@ type RankSample struct {
 	// Not cumulative: the anonymous memory of the rank's processes.
 	MemoryBytes uint64 `protobuf:"varint,296,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// The guest's ID of the MPI process, or zero in epoch zero. A move keeps it, and the next step of a job script changes it.
-	GuestPid      uint64 `protobuf:"varint,760,opt,name=guest_pid,json=guestPid,proto3" json:"guest_pid,omitempty"`
+	GuestPid uint64 `protobuf:"varint,760,opt,name=guest_pid,json=guestPid,proto3" json:"guest_pid,omitempty"`
+	// The guest library cannot time the rank's MPI calls, as in a static program. call_count is then the
+	// bytes of the rank's streams, and the times inside MPI, step_count and the probes are zero.
+	IsUntimed     bool `protobuf:"varint,16,opt,name=is_untimed,json=isUntimed,proto3" json:"is_untimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +282,13 @@ func (x *RankSample) GetGuestPid() uint64 {
 		return x.GuestPid
 	}
 	return 0
+}
+
+func (x *RankSample) GetIsUntimed() bool {
+	if x != nil {
+		return x.IsUntimed
+	}
+	return false
 }
 
 // HostSignals holds one host's counters. They are cumulative since its agent started.
@@ -659,7 +669,7 @@ var File_internal_protocol_stragglerpb_straggler_proto protoreflect.FileDescript
 
 const file_internal_protocol_stragglerpb_straggler_proto_rawDesc = "" +
 	"\n" +
-	"-internal/protocol/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\x9b\x06\n" +
+	"-internal/protocol/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\xba\x06\n" +
 	"\n" +
 	"RankSample\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x14\n" +
@@ -686,7 +696,9 @@ const file_internal_protocol_stragglerpb_straggler_proto_rawDesc = "" +
 	"\n" +
 	"wait_state\x18\xa7\x02 \x01(\x0e2\x1c.gang.straggler.v1.WaitStateR\twaitState\x12\"\n" +
 	"\fmemory_bytes\x18\xa8\x02 \x01(\x04R\vmemoryBytes\x12\x1c\n" +
-	"\tguest_pid\x18\xf8\x05 \x01(\x04R\bguestPid\"\xfa\x04\n" +
+	"\tguest_pid\x18\xf8\x05 \x01(\x04R\bguestPid\x12\x1d\n" +
+	"\n" +
+	"is_untimed\x18\x10 \x01(\bR\tisUntimed\"\xfa\x04\n" +
 	"\vHostSignals\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x01 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
 	"\x11steal_nanoseconds\x18\x02 \x01(\x03R\x10stealNanoseconds\x129\n" +

@@ -34,6 +34,8 @@ type Detector struct {
 	pauseEnd    time.Time
 	spanSeconds float64
 	sensitivity memorySensitivity
+	// load is the result of computeLoad at the last evaluation with new spans.
+	load float64
 }
 
 // NewDetector returns a Detector that ignores samples until SetPlacement is called.
@@ -180,7 +182,7 @@ func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 	}
 	if len(updated) > 0 && len(current) > 0 {
 		b := computeBaseline(current, d.sensitivity)
-		b.isTransferring = d.pace.isTransferring
+		b.isTransferring, d.load = d.pace.isTransferring, computeLoad(current)
 		for _, rank := range updated {
 			rank.testSpan(d.spanSeconds, b)
 		}
@@ -203,9 +205,13 @@ func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 }
 
 func (r *rankHistory) buildFinding(now time.Time, rank int, quietBusyShare float64) Finding {
+	stallShare := max(0, min(r.loss.share, r.window.getBusy()-quietBusyShare))
+	if r.sample.GetIsUntimed() {
+		stallShare = r.loss.share // Its slack is unknown.
+	}
 	return Finding{
 		Rank: rank, Host: r.host.name, Cause: r.loss.cause, Onset: now.Add(-toDuration(min(r.suspicion.total[elapsed], r.sumSpans(windowSpanCount)[elapsed]))),
-		LostShare: r.loss.share, StallShare: max(0, min(r.loss.share, r.window.getBusy()-quietBusyShare)),
+		LostShare: r.loss.share, StallShare: stallShare, IsUntimed: r.sample.GetIsUntimed(),
 		IsOngoing: r.isOngoing, IsDedicated: r.sample.GetDedicatedCpus(),
 		HasVisibleSource: r.loss.cause != CauseSlowHost && (r.loss.cause != CauseMemory || r.host.onset != nil),
 		rates:            r.window, probeRatio: r.window.getProbeRatio(r.quiet),

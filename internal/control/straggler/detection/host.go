@@ -20,6 +20,8 @@ const (
 	lossWindowCount = 5
 	// A loss that develops after the load has begun shows in the last lateWindowCount windows alone.
 	lateWindowCount = 2
+	// Work that takes 5% of a rank's CPU does about as much harm as one busy CPU beside the ranks.
+	rankCPUWeight = 20
 )
 
 // Neighbor is the recent usage of a workload that its host can restrain.
@@ -117,6 +119,18 @@ func (d *Detector) HasNewLoad() bool {
 		}
 	}
 	return false
+}
+
+// GetLoad returns the most foreign work on any host, in CPUs.
+func (d *Detector) GetLoad() float64 { return d.load }
+
+// computeLoad weighs work on a rank's own CPU by rankCPUWeight.
+func computeLoad(ranks []*rankHistory) (load float64) {
+	for _, rank := range ranks {
+		host := &rank.host.recent
+		load = max(load, max(host[commodityCPU], host[neighborCPU])+rankCPUWeight*(rank.recent.getLostCPU()+rank.recent[steal]))
+	}
+	return load
 }
 
 // findNewLoad returns the cause to which a loss would be attributed, or "" if the load is the usual one.
