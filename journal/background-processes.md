@@ -49,9 +49,12 @@ monitor until its last iteration, so no observation separates them, and its job 
 `alarm(30); pause()` counted as idle. `/proc` shows whether a timerfd is armed, and that a POSIX timer exists, but nothing about `alarm`. Injecting `getitimer` would be exact,
 but the init would compete with the agent for ptrace. So a process that catches or awaits `SIGALRM` counts as sleeping.
 
+That missed a process that waits for its `alarm` to kill it, whose parent then goes on. So before a kill, the init has the agent's tracer stop each thread and inject `getitimer`.
+The stop also shows the timeout of a socket. A freeze of the VM would have been less code, but a VM without its main process cannot be frozen. Notifying `alarm` and `setitimer` would
+charge every program that uses them. One more sample follows the answer, for a timer that expired just before it.
+
 ## What remains
 
-- A process that leaves `SIGALRM` at its default action, and waits for its `alarm` to kill it, counts as idle. It is killed after 10 s, with a warning.
 - An idle server whose event loop has a timeout, or that catches `SIGALRM`, fails the job like a monitor.
 - A daemon that computes without end holds the job until its time limit.
 - An idle server is killed even if ranks in other VMs still run and would call it later, as before.

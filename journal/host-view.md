@@ -93,7 +93,12 @@ The spare mount used to be cloned from the target, which the host could replace 
 Without the scanner, nothing says which directories a job will read. Requiring every mount or directory of the previous host would refuse restarts for a snap or a deleted sibling. Requiring none is the silent
 wrong answer. And a deleted directory must not be refused, because programs may be deleted while a job runs. So an image records the file system of each path that the submission names or a
 checkpoint found in use. A missing path counts as deleted if its nearest ancestor is on that file system, and as lacking otherwise. Variables such as `NVM_DIR` name paths that a job never uses, and would pin it to the submitting host,
-so for them only another type or mount counts. Network mounts are compared by the mount table, without I/O. A directory on a local disk that only a data file names stays undetected: a lookup of a missing name is invisible without FUSE.
+so for them only another type or mount counts. Network mounts are compared by the mount table, without I/O.
+
+A script that read a file between two checkpoints left no trace, and went on without the directory. Each open on a local mount of the VM is now reported by fanotify, and the
+paths that `stat` has found were already logged. Wrappers in the guest library would miss static programs and glibc's own opens, and seccomp would add a round trip to every open. Network file
+systems are not marked, because the kernel opens each file again for the event. The first use of a directory after a restart stays undetected, as it is at the job's start:
+Linux reports a failed lookup only to the file system.
 
 ## The home files of a suspended job
 

@@ -114,7 +114,9 @@ func (vm *VM) addExaminedPaths() (err error) {
 			continue
 		}
 		if class, _ := vm.paths.classify(path); class == classHost {
-			vm.identities.hostPaths[strings.Clone(path)] = true
+			path = strings.Clone(path)
+			vm.identities.hostPaths[path] = true
+			vm.trackUsedDirectory(filepath.Dir(path))
 		}
 	}
 	vm.examined.paths = nil

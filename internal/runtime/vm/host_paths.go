@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +27,9 @@ import (
 
 // hostPathTimeout keeps a stalled file system that the guest does not use from blocking a snapshot or a restore.
 const hostPathTimeout = 2 * time.Second
+
+// Each snapshot and restore looks up every path. Beyond maxHostPathCount, an ancestor stands for a new one.
+const maxHostPathCount, truncatedPathDepth = 1024, 3
 
 var (
 	// packagedPaths differ between hosts with every upgrade. The copies of host files cover that.
@@ -53,14 +57,25 @@ func (vm *VM) trackHostPaths(kind vmpb.HostPath_Kind, paths ...string) {
 		t.kinds = map[string]vmpb.HostPath_Kind{}
 	}
 	for _, path := range paths {
-		if class, _ := vm.paths.classify(path); (class == classHost || class == classTemporary) && !packagedPaths.MatchString(path) {
-			t.kinds[path] = max(t.kinds[path], kind)
+		if class, _ := vm.paths.classify(path); class != classHost && class != classTemporary || packagedPaths.MatchString(path) {
+			continue
 		}
+		if _, isKnown := t.kinds[path]; !isKnown && len(t.kinds) >= maxHostPathCount {
+			path = truncatePath(path, truncatedPathDepth)
+		}
+		t.kinds[path] = max(t.kinds[path], kind)
 	}
+}
+
+// truncatePath returns the ancestor of an absolute path that has at most depth components.
+func truncatePath(path string, depth int) string {
+	components := strings.Split(path, "/")
+	return strings.Join(components[:min(len(components), depth+1)], "/")
 }
 
 // describeHostPaths adds the directories of files to the used paths, and describes all that this host has.
 func (vm *VM) describeHostPaths(files []*vmpb.HostFile) []*vmpb.HostPath {
+	hostOpens.drainEvents()
 	vm.trackHostPaths(vmpb.HostPath_KIND_NAMED, vm.config.Sandbox.NamedPaths...)
 	vm.trackHostPaths(vmpb.HostPath_KIND_USED, vm.config.UsedHostPaths...)
 	for _, file := range files {

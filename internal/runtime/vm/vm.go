@@ -200,6 +200,7 @@ func newVM(config Config, box *sandbox.Sandbox) *VM {
 		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileTable{},
 		identities: identityState{hostPaths: map[string]bool{}},
 	}
+	hostOpens.watchVM(vm)
 	return vm
 }
 
@@ -233,6 +234,7 @@ func (vm *VM) releaseAfterExit() {
 	vm.sandbox.Wait()
 	vm.config.Watchdog.RemoveSandbox(vm.sandbox.GetInitPID())
 	close(vm.exited)
+	hostOpens.forgetVM(vm)
 	vm.tracer.Close()
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()

@@ -40,9 +40,9 @@ func (c WaitingCall) HasTimeout() bool {
 		return int32(c.Arguments[3]) >= 0
 	case unix.SYS_PPOLL, unix.SYS_RT_SIGTIMEDWAIT:
 		return c.Arguments[2] != 0
-	case unix.SYS_FUTEX, unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMTIMEDOP:
+	case unix.SYS_FUTEX, unix.SYS_FUTEX_WAITV, unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMTIMEDOP:
 		return c.Arguments[3] != 0
-	case unix.SYS_SELECT, unix.SYS_PSELECT6:
+	case unix.SYS_SELECT, unix.SYS_PSELECT6, unix.SYS_FUTEX_WAIT, unix.SYS_IO_GETEVENTS, unix.SYS_IO_PGETEVENTS:
 		return c.Arguments[4] != 0
 	}
 	return false

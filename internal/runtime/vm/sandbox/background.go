@@ -108,10 +108,14 @@ func (w *backgroundWatch) decide(isLastPeriod bool) backgroundVerdict {
 	switch {
 	case !isWorking && !period.hasWoken && w.isEveryProcessBlocked():
 		return verdictDaemon
-	case isLastPeriod, w.now-w.workTime >= maxSleepDuration:
+	case w.isOverdue(isLastPeriod):
 		return verdictUnfinished
 	}
 	return verdictUndecided
+}
+
+func (w *backgroundWatch) isOverdue(isLastPeriod bool) bool {
+	return isLastPeriod || w.now-w.workTime >= maxSleepDuration
 }
 
 func (w *backgroundWatch) isEveryProcessBlocked() bool {

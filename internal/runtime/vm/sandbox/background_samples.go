@@ -21,14 +21,19 @@ func sampleBackgroundProcesses(mainPID int) (samples []processSample) {
 			status := readStatusFields(tid)
 			switchCount, _ := strconv.ParseUint(status["voluntary_ctxt_switches"], 10, 64)
 			sample.switchCount += switchCount
-			// sleep(1) does nothing after its timeout, and no process of the program waits for this one.
-			if parent, _ := strconv.Atoi(status["PPid"]); status["Name"] != "sleep" || parent != mainPID && parent != 1 {
+			if !isLoneSleep(status, mainPID) {
 				sample.activity = max(sample.activity, readActivity(tid, status["State"]))
 			}
 		}
 		samples = append(samples, sample)
 	}
 	return samples
+}
+
+// isLoneSleep recognizes a sleep(1), which does nothing after its timeout, for which no process of the program waits.
+func isLoneSleep(status map[string]string, mainPID int) bool {
+	parent, _ := strconv.Atoi(status["PPid"])
+	return status["Name"] == "sleep" && (parent == mainPID || parent == 1)
 }
 
 func readStatusFields(tid int) map[string]string {
@@ -63,20 +68,28 @@ func readActivity(tid int, state string) activity {
 	return activityBlocked
 }
 
-// mayHaveTimer reports whether a timer may end the wait of thread tid in call. Linux shows neither whether a POSIX
-// timer is armed nor that alarm has been called, so a process that expects SIGALRM counts as having a timer.
+// mayHaveTimer reports whether a timer may end the wait of thread tid in call. /proc shows neither whether a POSIX
+// timer is armed nor that alarm has been called. A process that expects SIGALRM counts as having a timer, and the
+// caller is asked about the others (timer_query.go).
 func mayHaveTimer(tid int, call procfs.WaitingCall) bool {
 	status, _ := procfs.ReadStatus(tid) // A thread that has exited has no signals, timers or descriptors.
 	timers, _ := procfs.ReadTimers(tid)
 	expectedSignals := status.CaughtSignals | call.ReadAwaitedSignals(tid)
 	descriptors := call.ListPolledDescriptors(tid)
-	if call.Number == unix.SYS_READ {
+	if call.Number == unix.SYS_READ || call.Number == unix.SYS_READV {
 		descriptors = []int{int(call.Arguments[0])}
 	}
-	for _, descriptor := range descriptors {
-		info, _ := procfs.ReadDescriptorInfo(tid, descriptor)
+	for isVisited := map[int]bool{}; len(descriptors) > 0; descriptors = descriptors[1:] {
+		if isVisited[descriptors[0]] {
+			continue
+		}
+		isVisited[descriptors[0]] = true
+		info, _ := procfs.ReadDescriptorInfo(tid, descriptors[0])
 		if expectedSignals |= info.SignalMask; info.IsTimerArmed {
 			return true
+		}
+		for _, entry := range info.EpollEntries {
+			descriptors = append(descriptors, entry.Descriptor)
 		}
 	}
 	return len(timers) > 0 || expectedSignals&(1<<(unix.SIGALRM-1)) != 0

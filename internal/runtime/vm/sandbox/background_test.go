@@ -71,6 +71,8 @@ func TestActivityOfRealProcesses(t *testing.T) {
 		python + "s.alarm(1000); s.sigwait([s.SIGALRM])'":                                                                                          activitySleeping,
 		python + "timer = libc.timerfd_create(1, 0); libc.timerfd_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 1000, 0), None); os.read(timer, 8)'": activitySleeping,
 		python + "os.read(libc.timerfd_create(1, 0), 8)'":                                                                                          activityBlocked,
+		python + "import select; timer, events = libc.timerfd_create(1, 0), select.epoll(); events.register(timer); " +
+			"libc.timerfd_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 1000, 0), None); select.select([events], [], [])'": activitySleeping,
 		"exec timeout 1000 cat": activitySleeping,
 	} {
 		command := exec.Command("sh", "-c", script)

@@ -54,6 +54,7 @@ type ending struct {
 	ticker     runningTicker
 	background backgroundWatch
 	verdict    backgroundVerdict
+	timerQuery timerQuery
 }
 
 // handleChildSignal takes the results of reapChildren, and reports whether every process has exited.
@@ -104,12 +105,12 @@ func (e *ending) handleFreezeReport(isFrozen bool) {
 // handleTimeout reports whether the remaining processes must be killed.
 func (e *ending) handleTimeout() bool {
 	if e.ticker.isStarted() {
-		if e.isFrozen || e.ticker.isMainFrozen() {
+		if e.isFrozen || e.timerQuery == timerQuerySent || e.ticker.isMainFrozen() {
 			e.background.recordFreeze()
 			return false
 		}
 		e.background.recordSamples(runningTickInterval, sampleBackgroundProcesses(e.config.MainPID))
-		if e.verdict = e.background.decide(e.hasOrphanTimeout()); e.verdict == verdictUndecided {
+		if e.verdict = e.decideWithTimers(); e.verdict == verdictUndecided {
 			return false
 		}
 	}

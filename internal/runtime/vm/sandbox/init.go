@@ -103,6 +103,9 @@ func runInit() error {
 			if ending.handleTimeout() {
 				return process.sendReply(ending.buildReply(), attachments{})
 			}
+			if err := process.sendTimerQuery(); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -145,6 +148,9 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 		return attachments{}, p.view.handleRequest(received.View, received.files)
 	case received.Freeze != nil:
 		p.ending.handleFreezeReport(received.Freeze.IsFrozen)
+		return attachments{}, nil
+	case received.Timers != nil:
+		p.ending.handleTimerReport(*received.Timers)
 		return attachments{}, nil
 	case received.StreamsClosed:
 		p.ending.handleClosedStreams()

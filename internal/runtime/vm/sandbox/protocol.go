@@ -34,6 +34,7 @@ type request struct {
 	// StreamsClosed reports that no process has the standard output or error open.
 	StreamsClosed bool
 	Freeze        *freezeReport
+	Timers        *timerReport
 }
 
 // viewRequest changes the mounts of a running guest.
@@ -66,7 +67,7 @@ type spawnRequest struct {
 	Clocks                 *clockShift
 }
 
-// reply answers a request, unless it has MemberExit, or has Exit and is the last message of the init.
+// reply answers a request, unless it has MemberExit or TimerQuery, or has Exit and is the last message of the init.
 type reply struct {
 	// HostMounts and HasHomeOverlay describe the view after a setupRequest. The overlay adds its two files.
 	HostMounts     []hostMount
@@ -77,6 +78,7 @@ type reply struct {
 	NotExist       bool
 	Exit           *ExitStatus
 	MemberExit     *memberExit
+	TimerQuery     *timerRequest
 	Leftovers      Leftovers
 }
 

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -52,6 +53,7 @@ type Sandbox struct {
 	listener     *os.File
 	view         callerView
 	onMemberExit func(index int, status ExitStatus)
+	timerCheck   atomic.Pointer[func(guestTIDs []int) bool]
 
 	callMu  sync.Mutex         // Held from a request until its reply.
 	replies chan receivedReply // Closed once the init can send no more.
@@ -162,6 +164,10 @@ func (s *Sandbox) receiveReplies() {
 		}
 		if exit := message.MemberExit; exit != nil {
 			s.onMemberExit(exit.Index, exit.Status)
+			continue
+		}
+		if message.TimerQuery != nil {
+			go s.answerTimerQuery(*message.TimerQuery)
 			continue
 		}
 		s.replies <- receivedReply{message, attached}
