@@ -32,6 +32,8 @@ type Term struct {
 	revision       int64
 	lineage        string
 	outdatedReason *atomic.Pointer[string]
+	// splitCount is the number of records that the term has stored in parts.
+	splitCount uint64
 }
 
 // Done is closed when the term is known to have ended.
@@ -132,7 +134,11 @@ func (t *Term) loadPage(snapshot *statepb.Snapshot, start, end string) (string, 
 	}
 	page := response.Responses[0].GetResponseRange()
 	for _, pair := range page.Kvs {
-		if err := decodeRecord(snapshot, string(pair.Key), pair.Value); err != nil {
+		value, err := t.joinParts(pair.Value)
+		if err == nil {
+			err = decodeRecord(snapshot, string(pair.Key), value)
+		}
+		if err != nil {
 			return "", err
 		}
 	}
@@ -148,23 +154,44 @@ func (t *Term) loadPage(snapshot *statepb.Snapshot, start, end string) (string, 
 func (t *Term) Commit(changes []*statepb.Change) error {
 	var pending transaction
 	for _, change := range changes {
-		writes, err := encodeChange(change)
+		groups, err := t.groupWrites(change)
 		if err != nil {
 			t.Resign()
 			return err
 		}
-		if !pending.hasRoom(writes) {
-			if _, err := t.transact(pending.writes...); err != nil {
-				return fmt.Errorf("store records: %w", err)
+		for _, writes := range groups {
+			if !pending.hasRoom(writes) {
+				if _, err := t.transact(pending.writes...); err != nil {
+					return fmt.Errorf("store records: %w", err)
+				}
+				pending = transaction{}
 			}
-			pending = transaction{}
+			pending.add(writes)
 		}
-		pending.add(writes)
 	}
 	if _, err := t.transact(pending.writes...); err != nil {
 		return fmt.Errorf("store records: %w", err)
 	}
 	return nil
+}
+
+// groupWrites returns the writes of change as the last group, which must be atomic, after one group for each part of a large record.
+func (t *Term) groupWrites(change *statepb.Change) (groups [][]clientv3.Op, err error) {
+	encoded, err := encodeChange(change)
+	if err != nil {
+		return nil, err
+	}
+	var last []clientv3.Op
+	for _, write := range encoded {
+		writes, parts := []clientv3.Op{write}, []clientv3.Op(nil)
+		if bytes.HasPrefix(write.KeyBytes(), []byte(jobPrefix)) {
+			if writes, parts, err = t.splitJobWrite(write); err != nil {
+				return nil, err
+			}
+		}
+		last, groups = append(last, writes...), slices.AppendSeq(groups, slices.Chunk(parts, 1))
+	}
+	return append(groups, last), nil
 }
 
 // transaction collects writes. etcd refuses two writes of one key, so the later replaces the earlier.
@@ -182,7 +209,8 @@ func countBytes(writes ...clientv3.Op) int {
 }
 
 func (x *transaction) hasRoom(writes []clientv3.Op) bool {
-	return len(x.writes) == 0 ||
+	// A part has its own transaction, because etcd refuses one that also deletes a range with its key.
+	return len(x.writes) == 0 || !isPartWrite(x.writes[0]) && !slices.ContainsFunc(writes, isPartWrite) &&
 		len(x.writes)+len(writes) <= maxTransactionOperations && x.byteCount+countBytes(writes...) <= maxTransactionBytes
 }
 
