@@ -28,7 +28,7 @@ it follows a kill, and the leader keeps the last one that does not. The flag is 
 Reusing `retained_checkpoint` was the first plan. It fails if a time limit or cancellation falls between the kill and the failure, since the output then needs that field.
 
 Costs: one more checkpoint on disk until the job ends, and signals are pruned only up to it. A job that tolerated a kill and fails later for another reason is
-still reported as exceeding its memory limit, as before, and now resumes from the older state. If the two records exceed 1 MiB together, which takes thousands of VMs, the older is dropped.
+still reported as exceeding its memory limit, as before, and now resumes from the older state.
 
 ## Signals
 

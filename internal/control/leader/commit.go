@@ -15,8 +15,8 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-// maxCheckpointBytes keeps a job's record within one etcd request.
-const maxCheckpointBytes = 1 << 20
+// maxCheckpointBytes keeps a job's record, which has up to four checkpoints, within one message.
+const maxCheckpointBytes = 12 << 20
 
 // CommitCheckpoint implements gangpb.ControlServer.CommitCheckpoint for the agent on host caller.
 func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointRequest) error {

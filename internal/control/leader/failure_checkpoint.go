@@ -1,11 +1,9 @@
 package leader
 
 import (
+	"github.com/gang-cluster/gang/api/gangpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/gang-cluster/gang/api/gangpb"
 )
 
 // A script may go on for any time after a step's task has failed, or the kernel has killed one of its programs at the memory
@@ -28,9 +26,6 @@ func (j *job) retainPreFailureCheckpoint(next *gangpb.Checkpoint) {
 		j.PreOomCheckpoint = nil // The job retains current anyway.
 	default:
 		j.PreOomCheckpoint = current
-	}
-	if proto.Size(j.GetPreOomCheckpoint())+proto.Size(next) > maxCheckpointBytes {
-		j.PreOomCheckpoint = nil // The record would exceed an etcd request.
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 )
@@ -26,9 +25,8 @@ func (j *job) retainPreStallCheckpoint(next *gangpb.Checkpoint) {
 	case !next.GetContinuesStall():
 		j.PreStallCheckpoint = j.GetCheckpoint()
 	}
-	// The record must fit in an etcd request, and finds a checkpoint by its generation.
-	isTooLarge := proto.Size(j.GetPreStallCheckpoint())+proto.Size(j.GetPreOomCheckpoint())+proto.Size(next) > maxCheckpointBytes
-	if isTooLarge || j.PreStallCheckpoint == j.PreOomCheckpoint {
+	// The record finds a checkpoint by its generation.
+	if j.PreStallCheckpoint == j.PreOomCheckpoint {
 		j.PreStallCheckpoint = nil
 	}
 }

@@ -24,7 +24,7 @@ const (
 	DefaultMemoryBytesPerRank = 512 << 20
 	DefaultCheckpointInterval = 10 * time.Minute
 
-	MaxRankCount          = 4096
+	MaxRankCount          = 16384
 	MaxSpecBytes          = 256 << 10
 	MaxNameLength         = 128
 	MaxMountCount         = 256
