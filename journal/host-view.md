@@ -85,6 +85,11 @@ Only the last option was built; the others are reasoned.
 The price is a restart, or a failed batch job, whenever the host puts other contents there, even if the job never looked. A job whose linked file is replaced more often than it checkpoints does not advance.
 Until the init has compared the two, an open for writing gets `EROFS`. A file that the host renames away gives no event, so its name can be missing for a second.
 
+That `EROFS` is a wrong answer for a program that ignores it, and it leaves no trace that the init could find. So a job with checkpoints now restarts after every replacement. That also closes
+a race in which the host replaced the file again between the comparison and the mount. A batch job cannot restart, and failing it would fail ordinary chains, so it keeps the comparison.
+
+A log line from the host's version was once seen in `gang logs` in 2 of 20 runs. I could not repeat that: not in 120 runs with the build that recorded it, nor in 136 with this one, which included failed, canceled and suspended jobs and CPU contention.
+
 My first version mounted first and compared afterwards, to shorten that interval. The job then appended before the comparison, and a correct chain failed in 5 of 20 runs.
 The spare mount used to be cloned from the target, which the host could replace just before, and the job would then have kept the host's file. The target is now cloned from the spare.
 

@@ -35,6 +35,8 @@ The output of a canceled job has what it wrote in its grace period, and the resu
 | An undo directory in each root | The top of a shared path is not writable |
 | **The resumed server reads the output's tree, which the record retains anyway, and the transfer keeps a hard link of what it displaces** | Chosen. It costs nothing until a resume. The price is hidden links beside the files of a job that failed and is never resumed |
 
+One output is not enough for a job that is [resumed repeatedly](repeated-resumes.md).
+
 The first version asked the job's view for the resume point, which the view for a host's task lacks. The random link test found that in its second seed: the resume failed, and named the file.
 With 24 seeds it found two more. A successor that started before the last transfer saw what the undone output had created, so it now inherits the whiteouts. And a link that the undone output
 had replaced by a directory was taken for someone else's change, and stayed missing.

@@ -75,6 +75,7 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 	spec, packOptions.Roots, packOptions.IncludedPaths, packOptions.OutputOnly = proto.CloneOf(spec), layout.Roots, layout.IncludedPaths, layout.OutputOnly
 	packOptions.HomeDirectory, packOptions.WrittenPaths = layout.HomeDirectory, layout.WrittenPaths
 	spec.HostTrees, spec.WrittenPaths = layout.HostTrees, layout.WrittenPaths[:min(len(layout.WrittenPaths), dirformat.MaxRootCount)]
+	spec.OutputOnlyPaths = layout.ProtectedPaths
 	spec.Roots, spec.InputLinks = nil, &gangpb.DirectoryLinks{} // The output is written through no link.
 	for _, root := range layout.Roots {
 		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile, FileSystem: layout.FileSystems[root.Path], HasLiveBase: root.HasLiveBase})

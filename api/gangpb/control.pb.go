@@ -2281,8 +2281,10 @@ type DeliverOutputRequest struct {
 	UnwrittenAncestors []*Job `protobuf:"bytes,2,rep,name=unwritten_ancestors,json=unwrittenAncestors" json:"unwritten_ancestors,omitempty"`
 	// Files have waited long enough for one that is being overwritten, which is published as it is.
 	PublishesOpenFiles bool `protobuf:"varint,3,opt,name=publishes_open_files,json=publishesOpenFiles" json:"publishes_open_files,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The job has been removed. Nothing is written, and what its outputs kept for a resume is deleted.
+	DiscardsOriginals bool `protobuf:"varint,4,opt,name=discards_originals,json=discardsOriginals" json:"discards_originals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DeliverOutputRequest) Reset() {
@@ -2332,6 +2334,13 @@ func (x *DeliverOutputRequest) GetUnwrittenAncestors() []*Job {
 func (x *DeliverOutputRequest) GetPublishesOpenFiles() bool {
 	if x != nil {
 		return x.PublishesOpenFiles
+	}
+	return false
+}
+
+func (x *DeliverOutputRequest) GetDiscardsOriginals() bool {
+	if x != nil {
+		return x.DiscardsOriginals
 	}
 	return false
 }
@@ -2631,11 +2640,12 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\v2\x13.gang.v1.GenerationR\n" +
 	"generation\x12+\n" +
-	"\x04plan\x18\x04 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\"\xa7\x01\n" +
+	"\x04plan\x18\x04 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\"\xd6\x01\n" +
 	"\x14DeliverOutputRequest\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12=\n" +
 	"\x13unwritten_ancestors\x18\x02 \x03(\v2\f.gang.v1.JobR\x12unwrittenAncestors\x120\n" +
-	"\x14publishes_open_files\x18\x03 \x01(\bR\x12publishesOpenFiles\"\xe4\x01\n" +
+	"\x14publishes_open_files\x18\x03 \x01(\bR\x12publishesOpenFiles\x12-\n" +
+	"\x12discards_originals\x18\x04 \x01(\bR\x11discardsOriginals\"\xe4\x01\n" +
 	"\x15DeliverOutputResponse\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1d\n" +

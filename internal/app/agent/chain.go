@@ -44,6 +44,7 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 		}
 	}
 	options := jobfs.OverlayOptions{KeepsOriginals: job.Spec.Ensemble != nil, WorkingDirectory: path.Clean(job.Spec.WorkingDirectory), Roots: delivery.ListRoots(job.Spec)}
+	options.OutputOnlyPaths = job.Spec.OutputOnlyPaths
 	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.OverlayInput(ctx, input, overlays, w, options) })
 	if errors.Is(err, transfer.ErrInputTooLarge) || errors.Is(err, jobfs.ErrInputLost) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
@@ -60,6 +61,9 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 }
 
 func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.DeliverOutputRequest) (response *gangpb.DeliverOutputResponse, err error) {
+	if request.DiscardsOriginals {
+		return delivery.WriteOutput(ctx, request, func(context.Context, io.Writer, [][]byte) error { return nil })
+	}
 	job, publication := request.Job, newPublication(request)
 	if !job.State.IsFinal() {
 		if hasPaths, err := s.hasPublishedPaths(ctx, job); err != nil || !hasPaths {

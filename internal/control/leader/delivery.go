@@ -27,8 +27,9 @@ type deliverer struct {
 	*termClock
 	*hostSet
 	*jobSet
-	tasks *taskRunner
-	core  deliveryCore
+	tasks    *taskRunner
+	core     deliveryCore
+	cleanups []*originalsCleanup
 }
 
 // deliveryCore is the part of Core that a deliverer uses. It cannot change the state of a job or host.
@@ -48,6 +49,7 @@ func (j *job) requestDelivery() {
 // deliverOutputs has hosts write the pending outputs. Those for overlapping directories are written one at a time,
 // in the order in which the jobs ended, so that a job's files replace those of the job that it ran after.
 func (d *deliverer) deliverOutputs() {
+	d.runCleanups()
 	var pending []*job
 	for _, j := range d.jobs {
 		if j.IsDeliveryPending() {

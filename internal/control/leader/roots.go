@@ -19,6 +19,9 @@ func validateRoots(spec *gangpb.JobSpec) error {
 	if len(names) > 2*dirformat.MaxRootCount {
 		return fmt.Errorf("it has %d host trees and written paths, above the limit of %d", len(names), 2*dirformat.MaxRootCount)
 	}
+	if count := len(spec.GetOutputOnlyPaths()); count > dirformat.MaxRootCount {
+		return fmt.Errorf("it has %d output-only directories, above the limit of %d", count, dirformat.MaxRootCount)
+	}
 	for _, root := range spec.GetRoots() {
 		names = append(names, root.GetPath())
 	}

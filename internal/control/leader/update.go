@@ -66,10 +66,12 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 			j.PreOomCheckpoint = nil
 		}
 		if c.requeueJob(j); request.GetIsBeforeFailure() && j.GetPreOomCheckpoint() != nil {
+			j.retainCheckpointAsOutput()
 			j.revertToPreFailureCheckpoint()
 		}
 	}
 	if request.GetIsBeforeStall() && j.GetPreStallCheckpoint() != nil {
+		j.retainCheckpointAsOutput()
 		j.revertToPreStallCheckpoint()
 	}
 	c.saveJob(j)
@@ -160,6 +162,7 @@ func (c *Core) requeueJob(j *job) {
 		j.exchangeCheckpoints()
 	}
 	if j.resumesBeforeFailure(j.GetCause()) {
+		j.retainCheckpointAsOutput()
 		j.revertToPreFailureCheckpoint()
 	}
 	if j.isBatch() {
@@ -173,4 +176,13 @@ func (c *Core) requeueJob(j *job) {
 	j.HasOnlyLogs = false
 	c.tasks.resetTask(&j.task)
 	j.record.FailureCount, j.record.SuspectHosts = 0, nil
+}
+
+// retainCheckpointAsOutput precedes a resume from an earlier checkpoint. A job that ended without saving an output had its
+// checkpoint as that, which may be in its live bases.
+func (j *job) retainCheckpointAsOutput() {
+	if j.GetRetainedCheckpoint() == nil {
+		j.RetainedCheckpoint = copyShallow(j.GetCheckpoint())
+		j.RetainedCheckpoint.Ranks, j.RetainedCheckpoint.HostFiles = nil, nil
+	}
 }

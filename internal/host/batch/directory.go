@@ -56,7 +56,7 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 	base := guestenv.NewBaseReader(j.description, j.config.HiddenPaths)
 	d.server, err = jobfs.NewServer(j.ctx, jobfs.ServerConfig{
 		Image: d.input, SharedInputs: d.sharedInputs.ListReaders(),
-		Base: base, ReadLaterOutput: worker.GetLaterOutputReader(j.ctx, j.config.Store, j.description),
+		Base: base, ReadLaterOutput: worker.GetLaterOutputReader(j.ctx, j.config.Store, j.description), UnlistedPaths: worker.ListUnlistedPaths(j.description.Spec),
 		ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, Logger: j.config.Logger, OnFailure: j.cancelDirectory, OnFatal: j.cancelDirectory,
 	})
 	if err != nil {

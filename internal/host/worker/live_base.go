@@ -3,8 +3,10 @@ package worker
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
@@ -23,4 +25,11 @@ func GetLaterOutputReader(ctx context.Context, blocks *store.Store, job *gangpb.
 		defer image.Close()
 		return read(image)
 	}
+}
+
+// ListUnlistedPaths returns jobfs.ServerConfig.UnlistedPaths. A --mount asks for the contents of a directory, even of an output-only one.
+func ListUnlistedPaths(spec *gangpb.JobSpec) []string {
+	return slices.DeleteFunc(slices.Clone(spec.GetOutputOnlyPaths()), func(directory string) bool {
+		return slices.ContainsFunc(spec.GetMounts(), func(mount string) bool { return pathname.IsWithin(directory, mount) })
+	})
 }

@@ -77,6 +77,7 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		Image:            image,
 		Base:             guestenv.NewBaseReader(description, j.config.HiddenPaths),
 		ReadLaterOutput:  GetLaterOutputReader(ctx, j.config.Store, description),
+		UnlistedPaths:    ListUnlistedPaths(description.Spec),
 		ScratchDirectory: filepath.Join(j.directory, "files"),
 		AdmitWrite:       diskspace.NewGuard(j.directory, diskspace.MPI),
 		Logger:           j.logger,

@@ -9,10 +9,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
 const (
@@ -40,7 +42,7 @@ func MarkOutputDirectory(spec *gangpb.JobSpec) ([]*gangpb.DirectoryIdentity, err
 	isSeen := map[string]bool{}
 	for _, root := range ListRoots(spec) {
 		directory := root.GetDirectory()
-		if root.HasLiveBase || isSeen[directory] || len(identities) > maxMarkedRootCount || unix.Access(root.Path, unix.W_OK) != nil || isSameFileSystem(directory, outputDirectory) {
+		if !needsToken(spec, root) || isSeen[directory] || len(identities) > maxMarkedRootCount || unix.Access(root.Path, unix.W_OK) != nil || isSameFileSystem(directory, outputDirectory) {
 			continue
 		}
 		isSeen[directory] = true
@@ -51,6 +53,11 @@ func MarkOutputDirectory(spec *gangpb.JobSpec) ([]*gangpb.DirectoryIdentity, err
 		}
 	}
 	return identities, nil
+}
+
+// needsToken is false for a live base, which the job has seen as the host does. The job did not list an output-only one.
+func needsToken(spec *gangpb.JobSpec, root transfer.Root) bool {
+	return !root.HasLiveBase || slices.Contains(spec.GetOutputOnlyPaths(), root.Path)
 }
 
 // HasMarkedDirectory reports whether the job's output directory on this machine is still the one that hosts write.

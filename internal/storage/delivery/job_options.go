@@ -43,7 +43,7 @@ func BuildApplyOptions(job *gangpb.Job, directory string) transfer.ApplyOptions 
 	if isSameDirectory(directory, cmp.Or(job.GetSpec().GetOutputDirectory(), job.GetSpec().GetWorkingDirectory())) {
 		options.Roots = ListRoots(job.GetSpec())
 	}
-	options.HasLiveWorkingDirectory = job.GetSpec().GetHasLiveWorkingDirectory()
+	options.HasLiveWorkingDirectory, options.OutputOnlyPaths = job.GetSpec().GetHasLiveWorkingDirectory(), job.GetSpec().GetOutputOnlyPaths()
 	// A resume goes back behind an output, and behind the checkpoints that follow a kill at the memory limit.
 	if resumePoint := cmp.Or(job.GetPreOomCheckpoint(), job.GetRetainedCheckpoint()); (resumePoint != nil || job.GetIsResumable()) && !options.IsFinal {
 		options.KeepsOriginalsAfter = resumePoint.GetCutTime().AsTime().Add(-maxClockOffset)

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,9 @@ func startProgressReports() (onProgress func()) {
 func applyOutput(request *gangpb.DeliverOutputRequest, stdin *bufio.Reader, onProgress func()) (summary transfer.Summary, err error) {
 	ctx, job := context.Background(), request.GetJob()
 	directory, identities := job.GetSpec().GetOutputDirectory(), job.GetSpec().GetOutputIdentities()
+	if request.GetDiscardsOriginals() {
+		return summary, discardOriginals(ctx, job, onProgress)
+	}
 	checkDirectory := func() error {
 		if err := checkIdentity(directory, identities[:min(len(identities), 1)]); err != nil {
 			return err
@@ -100,7 +104,8 @@ func applyOutput(request *gangpb.DeliverOutputRequest, stdin *bufio.Reader, onPr
 	options := BuildApplyOptions(job, directory)
 	options.MayLackGroups = true
 	options.CheckDirectory = func(other string) error {
-		isShared := slices.Contains(options.Roots, transfer.Root{Path: other, HasLiveBase: true})
+		liveRoot := transfer.Root{Path: other, HasLiveBase: true}
+		isShared := slices.Contains(options.Roots, liveRoot) && !needsToken(job.GetSpec(), liveRoot)
 		if !isShared && !isSameFileSystem(other, directory) {
 			if err := checkIdentity(other, identities); err != nil {
 				return err
@@ -109,6 +114,23 @@ func applyOutput(request *gangpb.DeliverOutputRequest, stdin *bufio.Reader, onPr
 		return checkRootOwnership(other)
 	}
 	return lease.ApplyChanges(ctx, stdin, options)
+}
+
+// discardOriginals needs no token, because only the job's own record names what it deletes.
+func discardOriginals(ctx context.Context, job *gangpb.Job, onProgress func()) error {
+	if _, err := protodelim.MarshalTo(os.Stdout, &gangpb.DownloadOutputRequest{}); err != nil {
+		return err
+	}
+	directory := cmp.Or(job.GetSpec().GetOutputDirectory(), job.GetSpec().GetWorkingDirectory())
+	if err := checkRootOwnership(directory); err != nil {
+		return err
+	}
+	lease, err := AcquireLease(ctx, job, directory, onProgress)
+	if err != nil {
+		return err
+	}
+	defer lease.Release()
+	return lease.DiscardOriginals()
 }
 
 // checkRootOwnership keeps a job with user ID 0 out of other users' directories. Someone who submits

@@ -102,7 +102,9 @@ func buildInputTree(entries []*jobfspb.Entry, now int64) (*tree, map[string]*ino
 		}
 		name := string(entry.Path)
 		t.addLink(nodes[path.Dir(name)], path.Base(name), node, now).isInput = true
-		nodes[name] = node
+		if nodes[name] = node; entry.IsInputMountPoint {
+			t.inputMountPoint = node.number
+		}
 	}
 	// Adding an entry changes its directory's time, so the times are set last.
 	for _, entry := range entries {

@@ -40,6 +40,8 @@ type OverlayOptions struct {
 	// WorkingDirectory and Roots are those of the new job.
 	WorkingDirectory string
 	Roots            []transfer.Root
+	// OutputOnlyPaths is that of transfer.ApplyOptions. The job does not list a live base there, so it inherits even a written output.
+	OutputOnlyPaths []string
 }
 
 // OverlayInput writes a new input image: input, with the changes of the overlays' jobs and of all jobs
@@ -58,7 +60,12 @@ func OverlayInput(ctx context.Context, input sparse.Reader, overlays []Overlay, 
 			}
 			changes := buildOverlayHistory(source, upload, overlay, options)
 			if overlay.IsWritten {
+				unlisted := maps.Clone(changes.paths)
+				maps.DeleteFunc(unlisted, func(name string, _ *pathChange) bool {
+					return transfer.FindOutputOnlyDirectory(options.OutputOnlyPaths, dirformat.GetTruePath("", name)) == ""
+				})
 				changes.dropLiveChanges(options.Roots)
+				maps.Copy(changes.paths, unlisted)
 			}
 			return history.mergeHistory(changes)
 		})

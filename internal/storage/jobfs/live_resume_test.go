@@ -1,8 +1,14 @@
 package jobfs
 
 import (
+	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
 // runAndWriteOutput runs script, and writes the output of a job that can be resumed unless isFinal.
@@ -178,4 +184,29 @@ func TestAppendUndoesTheModeOfARolledBackOutput(t *testing.T) {
 	resume()
 	j.runAndWriteOutput(t, "echo more >>log; echo 2 >>created; chmod 600 created", true)
 	expectTree(t, base, map[string]string{"log": `644 "old\nmore\n"`, "created": `600 "2\n"`})
+}
+
+func TestOriginalsOfARemovedJobAreDiscarded(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"state": "old", "run/removed": "old"})
+	j := startLiveJob(t, base)
+	j.runAndWriteOutput(t, "echo new >state; rm -r run", false)
+	lease := must(transfer.AcquireLease(t.Context(), base, filepath.Base(j.directory), nil))
+	check(lease.DiscardOriginals())
+	lease.Release()
+	expectTree(t, base, map[string]string{"state": `644 "new\n"`})
+}
+
+func TestResumeWithAnUnreadableOriginalFailsByName(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"state": "0"})
+	j := startLiveJob(t, base)
+	input := j.image
+	j.runAndWriteOutput(t, "chmod 000 state", false)
+	runOnHost(base, "chmod 755 . ..")
+	_, err := NewServer(t.Context(), ServerConfig{
+		Image: input, ScratchDirectory: j.directory, ReadLaterOutput: func(read func(sparse.Reader) error) error { return read(j.image) },
+		Base: livebase.NewReader(livebase.Config{UID: testUID, GID: testUID, ListGroups: func() []uint32 { return nil }}),
+	})
+	if !errors.Is(err, ErrBaseChanged) || !strings.Contains(err.Error(), base+"/state") {
+		t.Fatalf("error %v, expected ErrBaseChanged with the path", err)
+	}
 }

@@ -62,11 +62,12 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 
 // changeFinder compares a tree with the input that it began as.
 type changeFinder struct {
-	importTime   int64
-	hasBaseLocks bool
-	tailStarts   map[string]uint64
-	changes      transfer.Listing
-	files        map[*jobfspb.Entry]*inode
+	importTime      int64
+	hasBaseLocks    bool
+	inputMountPoint uint64
+	tailStarts      map[string]uint64
+	changes         transfer.Listing
+	files           map[*jobfspb.Entry]*inode
 	// firstPaths holds the first listed path of each regular file.
 	firstPaths map[*inode]string
 	// linkedInputs holds an unchanged input for each regular file with several paths.
@@ -85,7 +86,7 @@ type changeOptions struct {
 
 func findChanges(current *tree, manifest *jobfspb.InputManifest, options changeOptions) *changeFinder {
 	f := &changeFinder{
-		importTime: manifest.ImportTime, hasBaseLocks: current.hasBaseLocks, tailStarts: current.sumSupersededTails(),
+		importTime: manifest.ImportTime, hasBaseLocks: current.hasBaseLocks, tailStarts: current.sumSupersededTails(), inputMountPoint: current.inputMountPoint,
 		changes: transfer.Listing{InputID: manifest.Id},
 		files:   map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
 		isRestored: map[string]bool{}, linkedInputs: map[*inode]*jobfspb.Entry{}, options: options,
@@ -136,6 +137,7 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 		if isInput {
 			entry.SourceSymlinkTarget, entry.IsInputDirectory = input.SourceSymlinkTarget, true
 		}
+		entry.IsInputMountPoint = node.number == f.inputMountPoint && !input.GetIsInputMountPoint()
 		f.visitDirectory(entry, node, isInput)
 		// A change of a directory's entries sets both of its times.
 		hasExplicitTime := node.modificationTime != input.GetModificationTime() && node.modificationTime != node.changeTime

@@ -34,6 +34,8 @@ type ServerConfig struct {
 	Base *livebase.Reader
 	// ReadLaterOutput, if set, calls read with the directory image of an output that the job had before it was resumed from Image.
 	ReadLaterOutput func(read func(sparse.Reader) error) error
+	// UnlistedPaths are the true paths of the directories whose listings omit what only their live base has.
+	UnlistedPaths []string
 	// ScratchDirectory holds the server's writes since the last accepted snapshot, in an unlinked file.
 	ScratchDirectory string
 	// PublishedPaths call for a cut when they change. TracksCloses lets WaitForPublication work without any.

@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -307,7 +308,8 @@ func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
 	if err := prepareRead(c, c.node); err != nil {
 		return err
 	}
-	if request.Offset == 0 {
+	isUnlisted := c.node.base != nil && slices.Contains(s.config.UnlistedPaths, c.node.base.getPath())
+	if request.Offset == 0 && !isUnlisted {
 		if err := s.updateBaseListing(c, c.node); err != nil {
 			return err
 		}
@@ -328,7 +330,8 @@ func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
 		addEntry("..", c.node.getParent(), parentCookie)
 	}
 	for entry := range c.node.children.iterateAfter(lastCookie) {
-		if entry.cookie > cookieLimit || !isRootsDirectory(c.node, entry.name) && !addEntry(entry.name, entry.child, entry.cookie) {
+		isOmitted := isRootsDirectory(c.node, entry.name) || isUnlisted && entry.isBase
+		if entry.cookie > cookieLimit || !isOmitted && !addEntry(entry.name, entry.child, entry.cookie) {
 			break
 		}
 	}

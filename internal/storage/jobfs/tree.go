@@ -94,6 +94,8 @@ type tree struct {
 	// hasLiveBase means that some directory has had one. baseInputs is jobfspb.Tree.BaseInputs, in which a later entry replaces an earlier one.
 	hasLiveBase bool
 	baseInputs  []*jobfspb.Entry
+	// inputMountPoint is jobfspb.Tree.InputMountPoint.
+	inputMountPoint uint64
 	// undoneChanges is immutable.
 	undoneChanges []*jobfspb.UndoneChange
 	// hasBaseLocks is jobfspb.Tree.HasBaseLocks.

@@ -17,6 +17,7 @@ import (
 func (t *tree) encode() *jobfspb.Tree {
 	saved := &jobfspb.Tree{LastInode: t.lastInode, BaseInputs: slices.Clip(t.baseInputs), HasBaseLocks: t.hasBaseLocks, Inodes: make([]*jobfspb.Inode, 0, len(t.inodes))}
 	saved.LastSequence, saved.AllPathsSequence, saved.UndoneChanges = t.lastSequence, t.allPathsSequence, t.undoneChanges
+	saved.InputMountPoint = t.inputMountPoint
 	for _, node := range t.inodes {
 		// Opening or closing an unlinked inode, or a file of a live base, changes its record without resetting it.
 		if node.record == nil || node.isUnlinked() || node.base.isOpen() {
@@ -58,6 +59,7 @@ func writeTree(ctx context.Context, writer sparse.Writer, saved *jobfspb.Tree) e
 func decodeTree(saved *jobfspb.Tree) (*tree, error) {
 	t := &tree{inodes: make(map[uint64]*inode, len(saved.Inodes)), lastInode: saved.LastInode, lastSequence: saved.LastSequence, allPathsSequence: saved.AllPathsSequence}
 	t.hasBaseLocks = saved.HasBaseLocks
+	t.inputMountPoint = saved.InputMountPoint
 	t.setUndoneChanges(saved.UndoneChanges)
 	for _, input := range saved.BaseInputs {
 		t.addBaseInput(input)

@@ -349,6 +349,20 @@ func TestWritableFileIsMountedAgainAndIsLostUnlessTheHostHasItsContents(t *testi
 	})
 }
 
+func TestRestorableGuestLosesAFileThatTheHostReplacesByAnEqualOne(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		source := createFiles(t, "job")
+		runOnHost(t, host, "cp "+source+"/job latest")
+		config := newConfig(0)
+		config.IsRestorable, config.Mounts = true, []Mount{{Source: source, Subpath: "job", Target: host + "/latest", Writable: true}}
+		guest := startShell(t, config)
+		runOnHost(t, host, "cp latest next; mv next latest")
+		if path := guest.FindLostMount(); path != host+"/latest" {
+			t.Errorf("the lost mount is %q, expected the file, because an open for writing may have failed", path)
+		}
+	})
+}
+
 func TestHomeIsReadableWhereItCannotBeAnOverlay(t *testing.T) {
 	runWithHostDirectory(t, func(host string) {
 		// The kernel stacks at most two file systems.

@@ -17,8 +17,9 @@ import (
 
 // The kernel detaches a mount when the host removes or replaces the mount point, and moves it when the host renames that or an
 // ancestor. The guest keeps its open files and current directories, and finds the host's version by path, as a process of the host does.
-// That is harmless while the host has no directory there, and for a live base, which is mounted again. It also is for a file that the
-// host replaces by one with the guest's contents, as the output of a job's predecessor does. Otherwise the mount counts as lost.
+// That is harmless while the host has no directory there, and for a live base, which is mounted again. Otherwise the mount counts as lost.
+// A guest that cannot be restored is spared that for a file that the host replaces by one with the guest's contents, as the output of a
+// job's predecessor does. Its reads were right, but an open for writing has failed with EROFS until the file was mounted again.
 
 // spareDirectory has a second mount of each writable file and live base. The guest may not enter it.
 const spareDirectory = generatedDirectory + "/spare"
@@ -126,7 +127,7 @@ func (v *view) restoreMounts(isMountPoint map[string]bool) {
 		// The comparison is first, because the guest may change its file as soon as that is mounted.
 		switch spare := v.spareMounts[path]; {
 		case v.replacedPath != "":
-		case v.isFileMount[path] && !hasGuestContents(path, spare), slices.Contains(v.config.ListTemporaryDirectories(), path), spare == "" && isPresentOnHost(path):
+		case v.isFileMount[path] && (v.config.IsRestorable || !hasGuestContents(path, spare)), slices.Contains(v.config.ListTemporaryDirectories(), path), spare == "" && isPresentOnHost(path):
 			v.replacedPath = path
 		case !v.isFileMount[path]:
 			v.missedPath = cmp.Or(v.missedPath, path)

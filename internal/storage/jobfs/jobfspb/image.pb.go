@@ -1207,8 +1207,10 @@ type Tree struct {
 	HasBaseLocks bool `protobuf:"varint,31,opt,name=has_base_locks,json=hasBaseLocks,proto3" json:"has_base_locks,omitempty"`
 	// Sorted by path.
 	UndoneChanges []*UndoneChange `protobuf:"bytes,35,rep,name=undone_changes,json=undoneChanges,proto3" json:"undone_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The inode of the input with Entry.is_input_mount_point, or 0.
+	InputMountPoint uint64 `protobuf:"varint,36,opt,name=input_mount_point,json=inputMountPoint,proto3" json:"input_mount_point,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
@@ -1295,6 +1297,13 @@ func (x *Tree) GetUndoneChanges() []*UndoneChange {
 		return x.UndoneChanges
 	}
 	return nil
+}
+
+func (x *Tree) GetInputMountPoint() uint64 {
+	if x != nil {
+		return x.InputMountPoint
+	}
+	return 0
 }
 
 // UndoneChange describes what a path of a live base may hold because of the outputs that resumes have rolled back.
@@ -1418,6 +1427,8 @@ type Entry struct {
 	ResolvedPath []byte `protobuf:"bytes,14,opt,name=resolved_path,json=resolvedPath,proto3" json:"resolved_path,omitempty"`
 	// For an output directory: it is an input, and is listed for the sake of its contents.
 	IsInputDirectory bool `protobuf:"varint,15,opt,name=is_input_directory,json=isInputDirectory,proto3" json:"is_input_directory,omitempty"`
+	// For an input: the input directory is mounted here, in a root that contains it. For an output: that mount point has moved here with an ancestor.
+	IsInputMountPoint bool `protobuf:"varint,16,opt,name=is_input_mount_point,json=isInputMountPoint,proto3" json:"is_input_mount_point,omitempty"`
 	// For an input: it is the output of a job that this one runs after.
 	IsInherited bool `protobuf:"varint,60,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
 	// For an inherited file of a member of an ensemble: the offset in the image of a copy that the job cannot change.
@@ -1586,6 +1597,13 @@ func (x *Entry) GetResolvedPath() []byte {
 func (x *Entry) GetIsInputDirectory() bool {
 	if x != nil {
 		return x.IsInputDirectory
+	}
+	return false
+}
+
+func (x *Entry) GetIsInputMountPoint() bool {
+	if x != nil {
+		return x.IsInputMountPoint
 	}
 	return false
 }
@@ -2099,7 +2117,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xea\x02\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\x96\x03\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -2110,7 +2128,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\vbase_inputs\x18\x1e \x03(\v2\x11.gang.jobfs.EntryR\n" +
 	"baseInputs\x12$\n" +
 	"\x0ehas_base_locks\x18\x1f \x01(\bR\fhasBaseLocks\x12?\n" +
-	"\x0eundone_changes\x18# \x03(\v2\x18.gang.jobfs.UndoneChangeR\rundoneChanges\"\xe0\x01\n" +
+	"\x0eundone_changes\x18# \x03(\v2\x18.gang.jobfs.UndoneChangeR\rundoneChanges\x12*\n" +
+	"\x11input_mount_point\x18$ \x01(\x04R\x0finputMountPoint\"\xe0\x01\n" +
 	"\fUndoneChange\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
 	"\x05input\x18\x02 \x01(\v2\x11.gang.jobfs.EntryR\x05input\x12.\n" +
@@ -2119,7 +2138,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vis_appended\x18\x05 \x01(\bR\n" +
 	"isAppended\x12#\n" +
-	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\xd1\t\n" +
+	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\x82\n" +
+	"\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -2136,7 +2156,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\rfollowed_path\x18\f \x01(\fR\ffollowedPath\x12\x1e\n" +
 	"\bgroup_id\x18\r \x01(\rH\x00R\agroupId\x88\x01\x01\x12#\n" +
 	"\rresolved_path\x18\x0e \x01(\fR\fresolvedPath\x12,\n" +
-	"\x12is_input_directory\x18\x0f \x01(\bR\x10isInputDirectory\x12!\n" +
+	"\x12is_input_directory\x18\x0f \x01(\bR\x10isInputDirectory\x12/\n" +
+	"\x14is_input_mount_point\x18\x10 \x01(\bR\x11isInputMountPoint\x12!\n" +
 	"\fis_inherited\x18< \x01(\bR\visInherited\x12'\n" +
 	"\x0foriginal_offset\x18= \x01(\x04R\x0eoriginalOffset\x12!\n" +
 	"\fshared_input\x18F \x01(\rR\vsharedInput\x12\x1d\n" +

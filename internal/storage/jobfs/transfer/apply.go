@@ -85,6 +85,8 @@ type ApplyOptions struct {
 	WorkingDirectory string
 	// Roots are written at their true paths. The output for any other root goes to "outside.job-output" in the output directory.
 	Roots []Root
+	// OutputOnlyPaths are local paths of directories. No input below one is removed, and one that is replaced keeps a backup.
+	OutputOnlyPaths []string
 	// HasLiveWorkingDirectory is Root.HasLiveBase for the working directory.
 	HasLiveWorkingDirectory bool
 	// KeepsOriginalsAfter, if set, keeps the displaced files of live bases that the job first changed later, because a resume goes back to then.
@@ -157,6 +159,7 @@ type applier struct {
 	stagedEntries    []stagedEntry
 	// stagedPaths maps the local path of each of those to its temporary path.
 	stagedPaths map[string]string
+	inputMove   inputMove
 	// keepsInputs is set if the record could not be saved.
 	keepsInputs bool
 	// unsyncedPaths has the local paths whose entries or attributes changed since the last syncChanges.
@@ -180,8 +183,10 @@ func (a *applier) finishTransfer(err error) error {
 	if errors.Is(a.lease.checkValidity(), ErrLeaseRevoked) {
 		return ErrLeaseRevoked
 	}
-	a.completeRecord(err == nil)
-	return err
+	if a.completeRecord(err == nil); err != nil {
+		return err
+	}
+	return a.moveInputDirectory()
 }
 
 func (a *applier) applyStream() error {
@@ -201,7 +206,11 @@ func (a *applier) applyStream() error {
 			return err
 		}
 	}
+	if a.planInputMove(); a.inputMove.isDone {
+		return a.discardStream()
+	}
 	a.mergeLaterChanges()
+	a.dropProtectedRemovals()
 	a.forgetUndoneRemovals()
 	if err := a.recordIntent(); err != nil {
 		return err

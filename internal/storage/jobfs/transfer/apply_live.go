@@ -125,3 +125,16 @@ func (a *applier) removeOriginals() {
 		}
 	}
 }
+
+// DiscardOriginals deletes what the job's transfers to the lease's directory have kept for a resume, which can no longer happen.
+func (l *Lease) DiscardOriginals() (err error) {
+	a := &applier{lease: l, root: l.root}
+	if a.record, err = l.loadRecord(); err != nil {
+		return err
+	}
+	for directory := range a.record.writtenRoots {
+		_ = l.root.attachDirectory(directory) // A file root has no originals, and neither has a root that is gone.
+	}
+	a.removeOriginals()
+	return l.saveRecord(&outputRecord{saved: a.record.saved})
+}

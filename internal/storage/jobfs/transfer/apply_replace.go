@@ -50,7 +50,7 @@ func (a *applier) installEntry(entry *jobfspb.Entry, temporaryPath, localPath st
 		}
 		kind, needsBackup := a.selectOrigin(entry, localPath, existing), existing != nil && !a.isOwnVersion(entry, localPath, existing)
 		// Two jobs that both created a lock file have a conflict, although the files are equal.
-		isLostLock := needsBackup && entry.IsExclusive && a.isInLiveBase(localPath)
+		isLostLock := needsBackup && entry.IsExclusive && a.isInLiveBase(localPath) && !a.isInOutputOnlyDirectory(localPath)
 		if needsBackup && !isLostLock && a.hasSameContents(entry, temporaryPath, localPath, existing) {
 			kind, needsBackup = originDuplicate, false
 		}
@@ -163,6 +163,8 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 			continue
 		case err != nil && !errors.Is(err, fs.ErrExist):
 			return err
+		case a.isInOutputOnlyDirectory(localPath):
+			a.appendWarning(fmt.Sprintf("the job replaced %q in an output-only directory; the existing version is now %q", localPath, backupPath))
 		case a.isInLiveBase(localPath) && !a.isStagedLog(localPath):
 			a.addConflict(fmt.Sprintf("the job did not start from the existing version of %q, which changed while the job ran; that version is now %q", localPath, backupPath))
 		case !a.options.KeepsOutputBefore.IsZero():
@@ -178,7 +180,7 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 func (a *applier) isOwnVersion(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) bool {
 	input := entry.ReplacedInput
 	return !existing.IsDir() && (a.readOrigin(localPath, existing).isOutput() ||
-		input != nil && !a.keepsInputs && !a.isProtectedOutput(input, localPath, existing) && a.isUnchangedInput(input, localPath, existing))
+		input != nil && !a.keepsInputs && !a.isProtectedInput(input) && !a.isProtectedOutput(input, localPath, existing) && a.isUnchangedInput(input, localPath, existing))
 }
 
 // hasSameContents reports whether existing equals entry, which is at temporaryPath.

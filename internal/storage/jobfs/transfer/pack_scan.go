@@ -209,7 +209,8 @@ func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo, is
 	switch info.Mode().Type() {
 	case fs.ModeDir:
 		// In a root that contains the input directory, that is only a mount point.
-		if err := s.addEntry(entry); err != nil || sourcePath == s.root && jobPath != "." {
+		entry.IsInputMountPoint = sourcePath == s.root && jobPath != "."
+		if err := s.addEntry(entry); err != nil || entry.IsInputMountPoint {
 			return err
 		}
 		return s.scanDirectory(jobPath, sourcePath, isOutputOnly && !s.included.isIncluded[sourcePath] || slices.Contains(s.outputOnlyPaths, sourcePath))

@@ -65,6 +65,8 @@ type Layout struct {
 	Roots []Root
 	// OutputOnly is PackOptions.OutputOnly without the directories that are uploaded because a mount contains them.
 	OutputOnly []string
+	// ProtectedPaths is ApplyOptions.OutputOnlyPaths: those of PackOptions.OutputOnly that are in the input directory, or that a link or a request leads to.
+	ProtectedPaths []string
 	// IncludedPaths has what is linked, written, mounted or used in those directories.
 	IncludedPaths []string
 	// ReadOnlyPaths has the link targets, sorted, that the submitter may write, and that are no roots because of a mount.
@@ -171,6 +173,8 @@ type rootFinder struct {
 	isShared                       func(directory string) bool
 	// implicitPaths are the home directory and the shared paths, as far as they have a live base.
 	implicitPaths []string
+	// targets has every path that a link or a request leads to.
+	targets []string
 	// isRequested has the link targets and written paths in live bases.
 	isRequested map[string]bool
 	// isSearched has the directories of live bases that searchLinks has read.
@@ -204,6 +208,7 @@ func (f *rootFinder) resolveTarget(name string) string {
 	}.Resolve(name)
 	if target != "" && !isSystemPath(target) {
 		maps.Copy(f.pathEntries, entries)
+		f.targets = append(f.targets, target)
 		for link, text := range entries {
 			if text != "" {
 				f.includePath(link)
@@ -350,6 +355,7 @@ func (f *rootFinder) mergeFileRoots() bool {
 func (f *rootFinder) buildLayout() Layout {
 	layout := Layout{IncludedPaths: slices.Sorted(maps.Keys(f.input.included.isIncluded)), PathEntries: f.pathEntries, FileSystems: map[string]uint32{}}
 	layout.OutputOnly, layout.ReadOnlyPaths = f.input.outputOnlyPaths, slices.DeleteFunc(slices.Sorted(maps.Keys(f.isReadOnly)), f.isCovered)
+	layout.ProtectedPaths = f.listProtectedPaths()
 	mounts := []mountIdentity{identifyMount(f.input.root)}
 	names := slices.Sorted(maps.Keys(f.roots))
 	for _, name := range names {

@@ -20,15 +20,7 @@ import (
 const maxSearchedEntryCount = 50_000
 
 // selectLiveRoot returns the root with a live base that can stand for root. That of a file is its directory, so that either side can replace it.
-// An output-only directory has none, because the job must see it empty.
 func (f *rootFinder) selectLiveRoot(root Root) (Root, bool) {
-	if slices.Contains(f.outputPaths, root.Path) {
-		return root, false
-	}
-	return f.selectSharedRoot(root)
-}
-
-func (f *rootFinder) selectSharedRoot(root Root) (Root, bool) {
 	directory := root.GetDirectory()
 	if f.isShared == nil || isSystemPath(directory) || pathname.CheckMountable(directory) != nil || len(listPathsWithin(f.privateDirectories, directory)) > 0 {
 		return root, false
@@ -44,7 +36,7 @@ func (f *rootFinder) addImplicitRoots(sharedPaths []string, isInputLive bool) {
 		directories = append(directories, home)
 	}
 	for _, directory := range directories {
-		if root, isLive := f.selectSharedRoot(Root{Path: directory}); isLive && (!pathname.IsWithin(directory, f.input.root) || directory == f.input.root && isInputLive) {
+		if root, isLive := f.selectLiveRoot(Root{Path: directory}); isLive && (!pathname.IsWithin(directory, f.input.root) || directory == f.input.root && isInputLive) {
 			if f.implicitPaths = append(f.implicitPaths, directory); !f.isCovered(directory) {
 				f.addLiveRoot(root)
 			}
@@ -97,7 +89,7 @@ func (f *rootFinder) addLiveRoot(root Root) {
 // searchLinks adds the links at and below directory to pendingLinks, the shallow ones first.
 func (f *rootFinder) searchLinks(directory string) {
 	for pending := []string{directory}; len(pending) > 0 && f.searchedEntryCount < maxSearchedEntryCount && f.input.ctx.Err() == nil; pending = pending[1:] {
-		if f.isSearched[pending[0]] || f.input.isExcluded(pending[0]) {
+		if f.isSearched[pending[0]] || f.input.isExcluded(pending[0]) || isWithinAny(pending[0], f.input.outputOnlyPaths) && !f.isIncluded(pending[0]) {
 			continue
 		}
 		f.isSearched[pending[0]] = true
@@ -128,7 +120,7 @@ func readEntries(directory string, maxCount int) []fs.DirEntry {
 func (s *inputScanner) scanLiveDirectory(jobPath, sourcePath string, info fs.FileInfo) error {
 	entry := describeInput(jobPath, info)
 	isMountPoint := jobPath != "." && sourcePath == s.root
-	if !isMountPoint {
+	if entry.IsInputMountPoint = isMountPoint; !isMountPoint {
 		entry.BasePath, entry.Mode = []byte(sourcePath), entry.Mode|s.findRestrictions(sourcePath, info)&dirformat.ModeUnwritable
 		entry.BaseFileSystem, _ = livebase.NameFileSystem(sourcePath) // Without it, no host is refused.
 	}

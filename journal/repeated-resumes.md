@@ -1,0 +1,45 @@
+# Repeated resumes in a live base
+
+## Problem
+
+A job that failed and was resumed twice could double an append, empty a file that it had only touched, or lose a renamed one. Random job scripts showed that when each resume came within a second of the failure.
+
+The resumed server read one output, the newest, and took every other version in the base for someone else's change. But a resume does not wait for the transfer, so the base could still hold the
+*first* output. Its appended file became the input of the third run. Its touched file was hidden by the inherited whiteout and not restored, so `touch` created an empty one.
+The timing was only the trigger: a job without a client has the same state for days.
+
+## Options
+
+Only the last was built.
+
+| Option | Result |
+|---|---|
+| A resume waits for the transfer | A full disk or a dead client leaves a partial output for good, and a paused writer continues later |
+| A resume first writes the checkpoint's state to the base | The same, and the user loses the output before the job has run |
+| The server reads the transfer's marks and record | Says nothing of a transfer that is still running, and the record is in another root |
+| The job's record retains every output | It has a size limit, and each output pins its data |
+| Whiteouts carry the history | A run that renames or removes a directory loses them |
+| **The tree lists, by path, what each rolled-back output may have left** | Chosen. It depends on no state of the transfers. It costs one entry for each changed path, and one for a whole new directory |
+
+## What the model test found
+
+`TestRandomResumesMatchAPlainDirectory` stops each transfer at a random step, and then revokes it or lets it continue, before or after the resume. The previous code fails 5 of its 24 seeds.
+
+| Found by | Cause | Now |
+|---|---|---|
+| Reading | One link for each path kept the original, so it could be that of another version | Its name includes the size and time |
+| Reading | The server looked for the link and then opened the path, and a transfer could replace the file in between | It opens the path first |
+| Reading | An append that was interrupted before its mark was neither input nor output | The record lists begun appends, and the next transfer marks them |
+| Reading | A job that ended without an output and resumed from before a stall or a memory kill forgot the checkpoint that had been written | That is retained as its output |
+| 1 of 200 seeds | A directory that an output created again after a checkpoint had removed it was visible | Any directory there is hidden |
+| 9 of 1,000 seeds | An append kept the mode of a rolled-back `chmod` | It sets the mode if an earlier transfer did |
+
+A file that the job begins with `O_APPEND` is written in place, so its time is that of the transfer, or of another job's append. It is hidden whatever its time. A resumed job therefore misses
+a file that the user has put at that name, as it misses an edit of a file that it has appended to.
+
+If a crash interrupts the write of a tail, and the resumed job appends other bytes, the rest cannot be told from another job's append. That is a conflict, which names the file.
+
+## Originals of a job that is never resumed
+
+The leader has a host delete them when it removes the job, by `gang remove` or by expiry. The request is not stored, since the job's record is gone, so a change of the leader in that moment leaves them.
+Hosts that delete their copy of the record could do it instead, but the copy is sealed.
