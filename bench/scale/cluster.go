@@ -25,7 +25,10 @@ import (
 	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
-const managerCount = 3
+const (
+	managerCount     = 3
+	hostPollInterval = 500 * time.Millisecond
+)
 
 func (s *settings) formatManagerAddress(index, basePort int) string {
 	return net.JoinHostPort(s.managerHost, strconv.Itoa(basePort+2*index))
@@ -112,15 +115,18 @@ func (c *cluster) stop() {
 }
 
 func (c *cluster) waitForHosts(ctx context.Context, expectedCount int) error {
-	return testcluster.WaitUntil(ctx, fmt.Sprint(expectedCount, " hosts are ready"), func() (bool, error) {
+	return c.waitForHostCount(ctx, gangpb.HostState_HOST_STATE_READY, expectedCount)
+}
+
+func (c *cluster) waitForHostCount(ctx context.Context, state gangpb.HostState, minCount int) error {
+	return testcluster.WaitUntil(ctx, fmt.Sprint(minCount, " hosts are in ", state), func() (bool, error) {
 		reply, err := c.client.ListHosts(ctx, &emptypb.Empty{})
-		readyCount := 0
-		for _, host := range reply.GetHosts() {
-			if host.State == gangpb.HostState_HOST_STATE_READY {
-				readyCount++
-			}
+		hosts := slices.DeleteFunc(reply.GetHosts(), func(host *gangpb.Host) bool { return host.State != state })
+		if len(hosts) < minCount {
+			// Faster polling would load the leader.
+			time.Sleep(hostPollInterval)
 		}
-		return readyCount == expectedCount, err
+		return len(hosts) >= minCount, err
 	})
 }
 
@@ -135,20 +141,21 @@ func (c *cluster) listEvents(ctx context.Context, startTime time.Time) (map[stri
 	})
 }
 
-func (c *cluster) findLeader() (*exec.Cmd, error) {
-	for index, manager := range c.managers {
-		log, err := os.ReadFile(filepath.Join(c.directory, fmt.Sprintf("manager-%d.log", index)))
-		if err != nil || strings.Contains(string(log), gangpb.EventLeaderElected) {
-			return manager, err
-		}
+func (c *cluster) findLeader(ctx context.Context) (*exec.Cmd, error) {
+	events, err := c.listEvents(ctx, time.Time{})
+	if elections := events[gangpb.EventLeaderElected]; len(elections) > 0 {
+		var index int
+		_, err = fmt.Sscanf(elections[len(elections)-1].Labels["manager"], "manager-%d", &index)
+		return c.managers[index], err
 	}
-	return nil, errors.New("no manager has logged its election")
+	return nil, errors.Join(errors.New("no event names the leader"), err)
 }
 
 // processUsage holds a process's cumulative counters.
 type processUsage struct {
-	cpuTime                    time.Duration
-	peakKibibytes, diskWritten int64
+	cpuTime                                        time.Duration
+	peakKibibytes, anonymousKibibytes, diskWritten int64
+	descriptorCount                                int
 }
 
 func readUsage(process *exec.Cmd) (usage processUsage, err error) {
@@ -162,6 +169,9 @@ func readUsage(process *exec.Cmd) (usage processUsage, err error) {
 	var skipped string
 	scan("stat", ") ", strings.Repeat("%s ", 11)+"%d %d", append(slices.Repeat([]any{&skipped}, 11), &userTicks, &systemTicks)...)
 	scan("status", "VmHWM:", "%d", &usage.peakKibibytes)
+	scan("status", "RssAnon:", "%d", &usage.anonymousKibibytes)
+	descriptors, listErr := os.ReadDir(fmt.Sprintf("/proc/%d/fd", process.Process.Pid))
+	usage.descriptorCount, err = len(descriptors), errors.Join(err, listErr)
 	scan("io", "\nwrite_bytes:", "%d", &usage.diskWritten)
 	usage.cpuTime = (userTicks + systemTicks) * 10 * time.Millisecond
 	return usage, err

@@ -6,8 +6,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -24,6 +26,9 @@ type settings struct {
 	localRackCount                                      int
 	gangPath, directory                                 string
 	hostCount, rackSize, slotCount, jobCount, rankCount int
+	wideRankCount                                       int
+	phases                                              []string
+	outageDuration, soakDuration                        time.Duration
 	stepDuration, interval                              time.Duration
 }
 
@@ -46,6 +51,10 @@ func main() {
 	flags.IntVar(&s.slotCount, "slots", 9, "ranks that fit on a host")
 	flags.IntVar(&s.jobCount, "jobs", 40, "number of jobs")
 	flags.IntVar(&s.rankCount, "ranks", 256, "ranks of each job")
+	flags.IntVar(&s.wideRankCount, "wide-ranks", 0, "ranks of one further job, which the read commands then examine")
+	flags.StringSliceVar(&s.phases, "phases", []string{"steady", "reads", "outage", "pause", "crash", "failover"}, "phases that follow the launch; there is also soak")
+	flags.DurationVar(&s.outageDuration, "outage", 5*time.Second, "duration of a rack's outage")
+	flags.DurationVar(&s.soakDuration, "soak", time.Hour, "duration of the phase soak")
 	flags.DurationVar(&s.stepDuration, "step", 50*time.Millisecond, "duration of a step")
 	flags.DurationVar(&s.interval, "interval", 30*time.Second, "checkpoint interval, and the period over which usage is measured")
 	flags.IntVar(&rackIndex, "rack-index", rackIndex, "run only the agents of this rack")
@@ -68,14 +77,22 @@ func runBenchmark(ctx context.Context, s *settings) error {
 	if err := os.Mkdir(s.directory, 0o700); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	ctx, cancel := context.WithTimeout(ctx, runTimeout+s.soakDuration)
 	defer cancel()
 	b := &benchmark{cluster: cluster{settings: s}}
+	phasesByName := map[string]func(context.Context) error{
+		"steady": b.measureSteadyState, "reads": b.measureReads, "outage": b.measureRackOutage, "pause": b.measureRackPause,
+		"crash": b.measureRackCrash, "failover": b.measureFailover, "soak": b.runSoak,
+	}
+	phases := []func(context.Context) error{b.start, b.measureLaunch}
+	for _, name := range s.phases {
+		if phases = append(phases, phasesByName[name]); phasesByName[name] == nil {
+			return fmt.Errorf("phase %q is not one of %v", name, slices.Sorted(maps.Keys(phasesByName)))
+		}
+	}
 	defer b.stop()
-	fmt.Printf("%d hosts, %d jobs of %d ranks, modelled VMs\n", s.hostCount, s.jobCount, s.rankCount)
-	for _, phase := range []func(context.Context) error{
-		b.start, b.measureLaunch, b.measureSteadyState, b.measureReads, b.measureRackPause, b.measureRackCrash, b.measureFailover,
-	} {
+	fmt.Printf("%d hosts, %d jobs of %d ranks and %d further ranks in one, modelled VMs\n", s.hostCount, s.jobCount, s.rankCount, s.wideRankCount)
+	for _, phase := range phases {
 		if err := phase(ctx); err != nil {
 			return err
 		}

@@ -11,25 +11,29 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
+	"github.com/gang-cluster/gang/internal/base/retry"
 )
 
-// faultPeriod is how long the consequences of a fault are observed. It exceeds every failure timeout.
-const faultPeriod = 15 * time.Second
+// faultDelay separates the request for checkpoints from a fault.
+const faultDelay = 200 * time.Millisecond
 
 type benchmark struct {
 	cluster
 	jobIDs []string
+	// lostHostCount is the number of hosts that were killed.
+	lostHostCount int
 }
 
 func printQuantiles(name string, seconds []float64) {
 	if len(seconds) > 0 {
-		fmt.Printf("  %s: p50 %.3f s, p99 %.3f s, %d samples\n", name, harness.GetQuantile(seconds, 0.5), harness.GetQuantile(seconds, 0.99), len(seconds))
+		fmt.Printf("  %s: p50 %.2f s, max %.2f s, n %d\n", name, harness.GetQuantile(seconds, 0.5), slices.Max(seconds), len(seconds))
 	}
 }
 
@@ -50,8 +54,12 @@ func (b *benchmark) measureLaunch(ctx context.Context) error {
 	defer os.Remove(inputDirectory)
 	// The agents' start-up is not part of the measurement.
 	time.Sleep(5 * time.Second)
-	b.jobIDs = make([]string, b.jobCount)
-	placedSeconds, runningSeconds := make([]float64, b.jobCount), make([]float64, b.jobCount)
+	rankCounts := slices.Repeat([]int{b.rankCount}, b.jobCount)
+	if b.wideRankCount > 0 {
+		rankCounts = slices.Insert(rankCounts, 0, b.wideRankCount)
+	}
+	b.jobIDs = make([]string, len(rankCounts))
+	placedSeconds, runningSeconds := make([]float64, len(rankCounts)), make([]float64, len(rankCounts))
 	startTime := time.Now()
 	var submissions errgroup.Group
 	for index := range b.jobIDs {
@@ -59,7 +67,7 @@ func (b *benchmark) measureLaunch(ctx context.Context) error {
 			job, err := b.client.SubmitJob(ctx, &gangpb.JobSpec{
 				Name: fmt.Sprint("model-", index), CpusPerRank: 1, MemoryBytesPerRank: rankMemoryBytes, NoQueue: true,
 				CheckpointInterval: durationpb.New(b.interval), WorkingDirectory: "/job",
-				Programs: []*gangpb.Program{{RankCount: uint32(b.rankCount), Path: "/model", Arguments: []string{"model", b.stepDuration.String()}}},
+				Programs: []*gangpb.Program{{RankCount: uint32(rankCounts[index]), Path: "/model", Arguments: []string{"model", b.stepDuration.String()}}},
 			}, client.SubmitOptions{InputDirectory: inputDirectory})
 			if err != nil {
 				return err
@@ -95,7 +103,7 @@ func (b *benchmark) measureLaunch(ctx context.Context) error {
 func (b *benchmark) measureSteadyState(ctx context.Context) error {
 	warmUpTime := time.Now()
 	time.Sleep(b.interval)
-	leader, leaderErr := b.findLeader()
+	leader, leaderErr := b.findLeader(ctx)
 	if leaderErr != nil {
 		return leaderErr
 	}
@@ -118,7 +126,7 @@ func (b *benchmark) measureSteadyState(ctx context.Context) error {
 
 func (b *benchmark) measureReads(ctx context.Context) error {
 	fmt.Println("read commands")
-	for _, arguments := range [][]string{{"jobs"}, {"hosts"}, {"hosts", "--json"}, {"status", b.jobIDs[0]}, {"events"}, {"logs", b.jobIDs[0]}} {
+	for _, arguments := range [][]string{{"jobs"}, {"hosts"}, {"hosts", "--json"}, {"status", "model-0"}, {"events"}, {"logs", "model-0"}, {"top"}, {"top", "model-0"}} {
 		var seconds []float64
 		for range 5 {
 			startTime := time.Now()
@@ -132,24 +140,47 @@ func (b *benchmark) measureReads(ctx context.Context) error {
 	return nil
 }
 
-func (b *benchmark) measureRackPause(ctx context.Context) error {
-	rack, err := b.measureRackFault(ctx, "pause of a rack", syscall.SIGSTOP)
+// measureRackOutage stops a rack for outageDuration, which the jobs that have enough work at risk wait out.
+func (b *benchmark) measureRackOutage(ctx context.Context) error {
+	rack, err := b.selectRack(ctx, "outage of a rack")
 	if err != nil {
 		return err
 	}
-	err = errors.Join(rack.Process.Signal(syscall.SIGCONT), b.waitForHosts(ctx, b.hostCount))
+	return b.measureFault(ctx, func() error {
+		err := rack.Process.Signal(syscall.SIGSTOP)
+		time.Sleep(b.outageDuration)
+		return errors.Join(err, rack.Process.Signal(syscall.SIGCONT), b.waitForHosts(ctx, b.hostCount-b.lostHostCount))
+	})
+}
+
+// measureRackPause stops a rack until its hosts are evicted.
+func (b *benchmark) measureRackPause(ctx context.Context) error {
+	rack, err := b.selectRack(ctx, "silent failure of a rack")
+	if err != nil {
+		return err
+	}
+	err = b.measureFault(ctx, func() error {
+		return errors.Join(rack.Process.Signal(syscall.SIGSTOP), b.waitForHostCount(ctx, gangpb.HostState_HOST_STATE_DOWN, b.lostHostCount+b.rackSize))
+	})
+	err = errors.Join(err, rack.Process.Signal(syscall.SIGCONT), b.waitForHosts(ctx, b.hostCount-b.lostHostCount))
 	// The returned hosts kill their stale ranks.
 	time.Sleep(5 * time.Second)
 	return err
 }
 
 func (b *benchmark) measureRackCrash(ctx context.Context) error {
-	_, err := b.measureRackFault(ctx, "crash of a rack", syscall.SIGKILL)
-	return err
+	rack, err := b.selectRack(ctx, "crash of a rack")
+	if err != nil {
+		return err
+	}
+	b.lostHostCount += b.rackSize
+	return b.measureFault(ctx, func() error {
+		return errors.Join(rack.Process.Kill(), b.waitForHostCount(ctx, gangpb.HostState_HOST_STATE_DOWN, b.lostHostCount))
+	})
 }
 
-// measureRackFault sends signal to the local rack that has the most ranks.
-func (b *benchmark) measureRackFault(ctx context.Context, name string, signal syscall.Signal) (*exec.Cmd, error) {
+// selectRack returns the local rack that has the most ranks.
+func (b *benchmark) selectRack(ctx context.Context, name string) (*exec.Cmd, error) {
 	rankCounts, jobIDs := make([]int, b.hostCount/b.rackSize), map[int]map[string]bool{}
 	for _, id := range b.jobIDs {
 		job, err := b.client.GetJob(ctx, &gangpb.JobRequest{Job: id})
@@ -166,7 +197,7 @@ func (b *benchmark) measureRackFault(ctx context.Context, name string, signal sy
 	}
 	rackIndex := slices.Index(rankCounts, slices.Max(rankCounts[:len(b.racks)]))
 	fmt.Printf("%s: %d hosts with ranks or coordinators of %d jobs\n", name, b.rackSize, len(jobIDs[rackIndex]))
-	return b.racks[rackIndex], b.measureFault(ctx, b.racks[rackIndex], signal)
+	return b.racks[rackIndex], nil
 }
 
 func (b *benchmark) getRackIndex(rank *gangpb.RankPlacement) (index int) {
@@ -175,34 +206,80 @@ func (b *benchmark) getRackIndex(rank *gangpb.RankPlacement) (index int) {
 }
 
 func (b *benchmark) measureFailover(ctx context.Context) error {
-	leader, err := b.findLeader()
+	leader, err := b.findLeader(ctx)
 	if err != nil {
 		return err
 	}
 	fmt.Println("crash of the leader")
-	return errors.Join(b.measureFault(ctx, leader, syscall.SIGKILL), b.waitForHosts(ctx, b.hostCount-b.rackSize))
+	return b.measureFault(ctx, func() error {
+		return errors.Join(leader.Process.Kill(), b.waitForHosts(ctx, b.hostCount-b.lostHostCount))
+	})
 }
 
-func (b *benchmark) measureFault(ctx context.Context, process *exec.Cmd, signal syscall.Signal) error {
+// measureFault calls inject while all jobs save a checkpoint, and waits until each has saved one after it.
+func (b *benchmark) measureFault(ctx context.Context, inject func() error) error {
+	var saves errgroup.Group
+	saves.Go(func() error { return b.saveAllJobs(ctx) })
+	time.Sleep(faultDelay)
 	faultTime := time.Now()
-	if err := process.Process.Signal(signal); err != nil {
+	if err := errors.Join(inject(), saves.Wait(), b.saveAllJobs(ctx)); err != nil {
 		return err
 	}
-	time.Sleep(faultPeriod)
-	if err := testcluster.WaitUntil(ctx, "all jobs run", func() (bool, error) {
-		reply, err := b.client.ListJobs(ctx, &gangpb.ListJobsRequest{})
-		return !slices.ContainsFunc(reply.GetJobs(), func(job *gangpb.Job) bool { return job.State != gangpb.JobState_JOB_STATE_RUNNING }), err
-	}); err != nil {
+	leader, err := b.findLeader(ctx)
+	if err != nil {
 		return err
 	}
-	return b.printDisturbances(ctx, faultTime)
+	usage, err := readUsage(leader)
+	fmt.Printf("  all saved again: %.1f s; leader's peak %d MiB\n", time.Since(faultTime).Seconds(), usage.peakKibibytes>>10)
+	return errors.Join(err, b.printDisturbances(ctx, faultTime))
+}
+
+func (b *benchmark) saveAllJobs(ctx context.Context) error {
+	var saves errgroup.Group
+	for _, id := range b.jobIDs {
+		saves.Go(func() error {
+			// A job that rolls back aborts the request.
+			return retry.Until(ctx, faultDelay, func() (bool, error) {
+				_, err := b.client.CheckpointJob(ctx, &gangpb.JobRequest{Job: id})
+				return status.Code(err) != codes.Aborted && status.Code(err) != codes.Unavailable, err
+			})
+		})
+	}
+	return saves.Wait()
+}
+
+// runSoak restarts one job and saves all in each round, and prints the nodes' sizes ten times.
+func (b *benchmark) runSoak(ctx context.Context) error {
+	const sampleCount = 10
+	fmt.Println("soak")
+	startTime, round := time.Now(), 0
+	for sample := range time.Duration(sampleCount) {
+		for ; time.Since(startTime) < b.soakDuration*(sample+1)/sampleCount; round++ {
+			_, err := b.client.RestartJob(ctx, &gangpb.JobRequest{Job: b.jobIDs[round%len(b.jobIDs)]})
+			if err := errors.Join(err, b.saveAllJobs(ctx), retry.Sleep(ctx, b.interval)); err != nil {
+				return err
+			}
+		}
+		fmt.Printf("  round %d: managers %s; racks %s\n", round, formatLargest(b.managers), formatLargest(b.racks))
+	}
+	return b.printDisturbances(ctx, startTime)
+}
+
+// formatLargest omits the processes that were killed.
+func formatLargest(processes []*exec.Cmd) string {
+	var largest processUsage
+	for _, process := range processes {
+		usage, _ := readUsage(process)
+		largest.anonymousKibibytes, largest.descriptorCount = max(largest.anonymousKibibytes, usage.anonymousKibibytes), max(largest.descriptorCount, usage.descriptorCount)
+	}
+	return fmt.Sprintf("at most %d MiB and %d descriptors", largest.anonymousKibibytes>>10, largest.descriptorCount)
 }
 
 // printDisturbances prints how long after startTime each event occurred that a steady state lacks.
 func (b *benchmark) printDisturbances(ctx context.Context, startTime time.Time) error {
 	events, err := b.listEvents(ctx, startTime)
 	for _, eventType := range []string{
-		gangpb.EventLeaderElected, gangpb.EventHostFailed, gangpb.EventJobRestarted, gangpb.EventJobRecovered,
+		gangpb.EventLeaderElected, gangpb.EventOutageEnded, gangpb.EventHostFailed, gangpb.EventJobRestarted, gangpb.EventJobRecovered,
 		gangpb.EventJobHeld, gangpb.EventCheckpointAborted, gangpb.EventStragglerDetected,
 	} {
 		printEventTimes(eventType, events[eventType], func(event *gangpb.Event) float64 { return event.Time.AsTime().Sub(startTime).Seconds() })

@@ -85,7 +85,9 @@ type BarrierRequest struct {
 	FirstEntryIndex *uint64 `protobuf:"varint,4,opt,name=first_entry_index,json=firstEntryIndex,proto3,oneof" json:"first_entry_index,omitempty"`
 	// The ranks that take part, as ascending ranges such as "0-3,8". Each group numbers its own barriers.
 	// Empty selects all ranks.
-	Group         string `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
+	Group string `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
+	// If set, the response carries the newest entry with this key, if there is one.
+	Key           []byte `protobuf:"bytes,6,opt,name=key,proto3,oneof" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *BarrierRequest) GetGroup() string {
 		return x.Group
 	}
 	return ""
+}
+
+func (x *BarrierRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
 }
 
 type BarrierResponse struct {
@@ -393,14 +402,16 @@ const file_internal_protocol_pmipb_pmi_proto_rawDesc = "" +
 	"!internal/protocol/pmipb/pmi.proto\x12\vgang.pmi.v1\"/\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc5\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xe4\x01\n" +
 	"\x0eBarrierRequest\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x04puts\x18\x03 \x03(\v2\x12.gang.pmi.v1.EntryR\x04puts\x12/\n" +
 	"\x11first_entry_index\x18\x04 \x01(\x04H\x00R\x0ffirstEntryIndex\x88\x01\x01\x12\x14\n" +
-	"\x05group\x18\x05 \x01(\tR\x05groupB\x14\n" +
-	"\x12_first_entry_index\"`\n" +
+	"\x05group\x18\x05 \x01(\tR\x05group\x12\x15\n" +
+	"\x03key\x18\x06 \x01(\fH\x01R\x03key\x88\x01\x01B\x14\n" +
+	"\x12_first_entry_indexB\x06\n" +
+	"\x04_key\"`\n" +
 	"\x0fBarrierResponse\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x12,\n" +

@@ -17,9 +17,10 @@ const maxResponseBytes = 1 << 20
 type Exchange struct {
 	rankCount int
 
-	mu      sync.Mutex
-	entries []*pmipb.Entry           // Append-only.
-	groups  map[string]*barrierGroup // By BarrierRequest.Group.
+	mu          sync.Mutex
+	entries     []*pmipb.Entry // Append-only.
+	newestByKey map[string]*pmipb.Entry
+	groups      map[string]*barrierGroup // By BarrierRequest.Group.
 }
 
 // barrierGroup is the barriers of one set of ranks.
@@ -35,7 +36,8 @@ func newBarrierGroup(completedCount uint64) *barrierGroup {
 
 // NewExchange returns an Exchange that continues from state, which is nil for a new job.
 func NewExchange(rankCount int, state *pmipb.ExchangeState) *Exchange {
-	e := &Exchange{rankCount: rankCount, entries: slices.Clone(state.GetEntries()), groups: map[string]*barrierGroup{"": newBarrierGroup(state.GetCompletedBarrierCount())}}
+	e := &Exchange{rankCount: rankCount, newestByKey: map[string]*pmipb.Entry{}, groups: map[string]*barrierGroup{"": newBarrierGroup(state.GetCompletedBarrierCount())}}
+	e.publish(state.GetEntries())
 	for name, count := range state.GetGroupBarrierCounts() {
 		e.groups[name] = newBarrierGroup(count)
 	}
@@ -80,7 +82,7 @@ func (e *Exchange) enterBarrier(request *pmipb.BarrierRequest) (<-chan struct{},
 	g.putsByRank[request.Rank] = request.Puts
 	if len(g.putsByRank) == memberCount {
 		for _, rank := range slices.Sorted(maps.Keys(g.putsByRank)) {
-			e.entries = append(e.entries, g.putsByRank[rank]...)
+			e.publish(g.putsByRank[rank])
 		}
 		close(g.released)
 		e.groups[request.Group] = newBarrierGroup(g.completedCount + 1)
@@ -88,10 +90,20 @@ func (e *Exchange) enterBarrier(request *pmipb.BarrierRequest) (<-chan struct{},
 	return g.released, nil
 }
 
+func (e *Exchange) publish(entries []*pmipb.Entry) {
+	e.entries = append(e.entries, entries...)
+	for _, entry := range entries {
+		e.newestByKey[string(entry.Key)] = entry
+	}
+}
+
 func (e *Exchange) buildResponse(request *pmipb.BarrierRequest) *pmipb.BarrierResponse {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	response := &pmipb.BarrierResponse{EntryCount: uint64(len(e.entries))}
+	if entry := e.newestByKey[string(request.Key)]; entry != nil && request.Key != nil {
+		response.Entries = []*pmipb.Entry{entry}
+	}
 	if request.FirstEntryIndex == nil {
 		return response
 	}

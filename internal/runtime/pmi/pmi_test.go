@@ -165,25 +165,41 @@ func (b *countingBackend) Barrier(ctx context.Context, request *pmipb.BarrierReq
 	return response, err
 }
 
-func TestHostFetchesEachEntryOnce(t *testing.T) {
+func TestHostFetchesEntriesInProportionToItsGets(t *testing.T) {
 	const rankCount, putCount = 4, 600
-	backend, value := &countingBackend{Exchange: NewExchange(rankCount, nil)}, strings.Repeat("v", 1000)
-	servers := []*Server{startServer(t, rankCount, backend), startServer(t, rankCount, backend)}
-	var clients []*client
-	for rank := range rankCount {
-		clients = append(clients, openClient(t, servers[rank%2], SessionConfig{Rank: rank}))
-		for i := range putCount {
-			clients[rank].expect(fmt.Sprintf("cmd=put key=%d-%d value=%s", rank, i, value), "cmd=put_result rc=0 msg=success")
+	for _, getCount := range []int{3, putCount} {
+		backend, padding := &countingBackend{Exchange: NewExchange(rankCount, nil)}, strings.Repeat("v", 1000)
+		servers := []*Server{startServer(t, rankCount, backend), startServer(t, rankCount, backend)}
+		var clients []*client
+		for rank := range rankCount {
+			clients = append(clients, openClient(t, servers[rank%2], SessionConfig{Rank: rank}))
 		}
-	}
-	for range 2 {
-		runBarrier(clients...)
-		for _, c := range clients {
-			c.expect(fmt.Sprintf("cmd=get key=%d-%d", rankCount-1, putCount-1), "cmd=get_result rc=0 msg=success value="+value)
+		// The second round replaces each value, and adds the key that the first has missed.
+		for round := range 2 {
+			backend.entryCount.Store(0)
+			for rank, c := range clients {
+				for index := range putCount + round {
+					c.expect(fmt.Sprintf("cmd=put key=%d-%d value=%d%s", rank, index, round, padding), "cmd=put_result rc=0 msg=success")
+				}
+			}
+			runBarrier(clients...)
+			for _, c := range clients {
+				for index := putCount + 1 - getCount; index <= putCount; index++ {
+					expected := fmt.Sprintf("cmd=get_result rc=0 msg=success value=%d%s", round, padding)
+					if index == putCount+round {
+						expected = fmt.Sprintf("cmd=get_result rc=-1 msg=key_0-%d_not_found value=unknown", index)
+					}
+					c.expect(fmt.Sprintf("cmd=get key=0-%d", index), expected)
+				}
+			}
+			limit := getCount
+			if getCount == putCount {
+				limit = rankCount*(putCount+1)*(lookupCost+1)/lookupCost + 1
+			}
+			if actual := int(backend.entryCount.Load()); actual > len(servers)*limit {
+				t.Errorf("the hosts fetched %d entries for %d keys in round %d, expected at most %d each", actual, getCount, round, limit)
+			}
 		}
-	}
-	if actual, expected := backend.entryCount.Load(), int64(len(servers)*rankCount*putCount); actual != expected {
-		t.Errorf("the hosts fetched %d entries, expected %d", actual, expected)
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package pmi serves the PMI-1 wire protocol, through which MPI ranks find each other.
 //
 // Each rank has a Session on its host's Server. Puts stay in the session until the rank enters a
-// barrier, which the job's one Exchange runs. A Server caches the published entries, so that gets
-// are local.
+// barrier, which the job's one Exchange runs. A Server fetches the entries that its ranks get, one
+// by one or, once that has cost as much, all together.
 //
 // Invariants:
 //   - A request is removed from its session in the same critical section that applies its effect
@@ -49,6 +49,20 @@ type Server struct {
 	values       map[string]string
 	entryCount   uint64
 	barrierCount uint64 // values holds the entries of at least this many barriers.
+	// lookups holds the results of requests for single keys since values was last fetched, and lookupCount counts those requests.
+	lookups     map[string]lookup
+	lookupCount uint64
+	// publishedCount is the highest entry count that the Exchange has reported.
+	publishedCount uint64
+}
+
+// lookupCost is the cost of a request for one key, in entries of a request for all.
+const lookupCost = 16
+
+// lookup is the newest entry with one key, or nil, as of at least barrierCount barriers and entryCount entries.
+type lookup struct {
+	entry                    *pmipb.Entry
+	barrierCount, entryCount uint64
 }
 
 // NewServer returns a Server without sessions.
@@ -59,7 +73,7 @@ func NewServer(config ServerConfig) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	// A node is a VM and not a host, so placement never changes the algorithm of a collective.
 	values := map[string]string{"PMI_process_mapping": formatProcessMapping(config.RankCount, max(config.RanksPerNode, 1))}
-	return &Server{config: config, ctx: ctx, cancel: cancel, values: values}
+	return &Server{config: config, ctx: ctx, cancel: cancel, values: values, lookups: map[string]lookup{}}
 }
 
 // formatProcessMapping returns blocks of the form (first node, node count, ranks on each).
@@ -81,19 +95,60 @@ func (s *Server) Close() {
 func (s *Server) getValue(ctx context.Context, rank int, session *pmipb.SessionState, key string) (value string, found bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for barrierCount := session.CompletedBarrierCount; s.barrierCount < barrierCount || s.entryCount < session.VisibleEntryCount; {
-		request := &pmipb.BarrierRequest{Rank: uint32(rank), Sequence: barrierCount, FirstEntryIndex: new(s.entryCount)}
-		response, err := s.config.Backend.Barrier(ctx, request)
+	barrierCount := session.CompletedBarrierCount
+	isCurrent := func(barriers, entries uint64) bool {
+		return barriers >= barrierCount && entries >= session.VisibleEntryCount
+	}
+	request := &pmipb.BarrierRequest{Rank: uint32(rank), Sequence: barrierCount}
+	if !isCurrent(s.barrierCount, s.entryCount) {
+		result, isCached := s.lookups[key]
+		isCached = isCached && isCurrent(result.barrierCount, result.entryCount)
+		switch {
+		case isCached:
+		case s.lookupCount == 0 || s.entryCount+s.lookupCount*lookupCost < s.publishedCount:
+			result, err = s.fetchEntry(ctx, request, key)
+		default:
+			result, err = lookup{}, s.fetchAllEntries(ctx, request)
+		}
 		if err != nil {
 			return "", false, fmt.Errorf("fetch the entries of barrier %d: %w", barrierCount, err)
+		}
+		if result.entry != nil {
+			return string(result.entry.Value), true, nil
+		}
+	}
+	value, found = s.values[key]
+	return value, found, nil
+}
+
+func (s *Server) fetchEntry(ctx context.Context, request *pmipb.BarrierRequest, key string) (lookup, error) {
+	request.Key = []byte(key)
+	response, err := s.config.Backend.Barrier(ctx, request)
+	if err != nil {
+		return lookup{}, err
+	}
+	result := lookup{barrierCount: request.Sequence, entryCount: response.EntryCount}
+	if len(response.Entries) > 0 {
+		result.entry = response.Entries[0]
+	}
+	s.lookups[key], s.lookupCount, s.publishedCount = result, s.lookupCount+1, response.EntryCount
+	return result, nil
+}
+
+func (s *Server) fetchAllEntries(ctx context.Context, request *pmipb.BarrierRequest) error {
+	for {
+		request.FirstEntryIndex = new(s.entryCount)
+		response, err := s.config.Backend.Barrier(ctx, request)
+		if err != nil {
+			return err
 		}
 		for _, entry := range response.Entries {
 			s.values[string(entry.Key)] = string(entry.Value)
 		}
 		if s.entryCount += uint64(len(response.Entries)); s.entryCount >= response.EntryCount {
-			s.barrierCount = max(s.barrierCount, barrierCount)
+			s.barrierCount, s.lookupCount = max(s.barrierCount, request.Sequence), 0
+			clear(s.lookups)
+			return nil
 		}
 	}
-	value, found = s.values[key]
-	return value, found, nil
 }
