@@ -91,8 +91,7 @@ class Benchmark:
     def measure_job(self) -> None:
         options, figures = self.options, self.figures
         idle_mib = self.read_private_mib()
-        command = [options.gang, "run", "-n", options.ranks, "-ppn", options.ranks_per_vm, "--memory-per-rank", "256MiB", "--mitigation", "off",
-                   "--saved-output=false", "./model"]
+        command = [options.gang, "run", "-n", options.ranks, "-ppn", options.ranks_per_vm, "--memory-per-rank", "256MiB", "--mitigation", "off", "./model"]
         with contextlib.ExitStack() as cleanup:
             with self.measure_cpu("launch"):
                 start_time = time.time()
