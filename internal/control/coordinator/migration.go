@@ -310,7 +310,7 @@ func (m *migration) reportOutcome(c *Coordinator, cause error, blackout time.Dur
 	if m.task.remedy != nil {
 		outcome := straggler.Outcome{Err: cause, JobTimeLost: blackout}
 		if m.phase == migrationReserving && errors.Is(cause, ErrRefused) {
-			outcome.Err = straggler.ErrNoDestination
+			outcome.Err = fmt.Errorf("%w: %w", straggler.ErrNoDestination, cause)
 		}
 		c.mitigator.ReportOutcome(c.now, *m.task.remedy, outcome)
 	}

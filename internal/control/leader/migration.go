@@ -59,13 +59,20 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 	if requested != "" {
 		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested, j.GetSpec().GetVMSize())
 	}
-	request.ExcludedHosts = append(request.ExcludedHosts, limits.GetAvoidHosts()...)
+	unlimited := request
+	request.ExcludedHosts = slices.Concat(request.ExcludedHosts, limits.GetAvoidHosts())
 	preferred := request
 	preferred.ExcludedHosts = slices.Concat(request.ExcludedHosts, limits.GetFailedDestinations())
 	for _, request := range []scheduler.MigrationRequest{preferred, request} {
 		if destinations := cluster.SelectDestinations(request, int(limits.GetMaxDestinationCount())); destinations != nil {
 			return destinations, nil
 		}
+	}
+	unlimited.MaxNoise = 0
+	if h := cluster.SelectDestination(unlimited); h != nil && slices.Contains(limits.GetAvoidHosts(), h.Name) {
+		return nil, fmt.Errorf("host %s has room, but the job has just had noise or a failure there", h.Name)
+	} else if h != nil {
+		return nil, fmt.Errorf("host %s has room, but %s, expected at most %.2f", h.Name, h.DescribeNoise(), request.MaxNoise)
 	}
 	return nil, fmt.Errorf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks)*j.GetSpec().GetVMSize())
 }

@@ -27,6 +27,8 @@ type attempt struct {
 	// appliedTime is zero while a move is in progress.
 	appliedTime time.Time
 	actualCost  time.Duration
+	// hadOtherNoisyHost is the result of hasOtherNoisyHost at the decision.
+	hadOtherNoisyHost bool
 	// jointNeighbors is set for a trial that throttles several neighbors.
 	jointNeighbors []string
 }
@@ -34,7 +36,10 @@ type attempt struct {
 func (m *Mitigator) startAttempt(now time.Time, e *episode, action Action) *attempt {
 	m.nameRank(now, e, e.worst)
 	m.actions = append(m.actions, action)
-	return &attempt{action: action, worst: e.worst, stall: e.stall, level: m.detector.MeasureLevel(e.onset), appliedTime: now}
+	return &attempt{
+		action: action, worst: e.worst, stall: e.stall, level: m.detector.MeasureLevel(e.onset), appliedTime: now,
+		hadOtherNoisyHost: m.hasOtherNoisyHost(action.Host, e.worst.StallShare),
+	}
 }
 
 // isDue reports whether the job has run for windowCount windows under the remedy.
@@ -43,9 +48,9 @@ func (m *Mitigator) isDue(now time.Time, a *attempt, windowCount time.Duration) 
 }
 
 // isEffective compares the job's pace before and after the remedy. Where that is impossible, as when a
-// save has begun meanwhile, the host's own findings decide.
+// save has begun meanwhile or another host is as noisy, the host's own findings decide.
 func (m *Mitigator) isEffective(host *hostState, a *attempt) bool {
-	if loss := m.detector.MeasureLoss(a.level, a.appliedTime.Add(effectDelay)); loss.IsKnown {
+	if loss := m.detector.MeasureLoss(a.level, a.appliedTime.Add(effectDelay)); loss.IsKnown && !m.isHiddenByOtherHosts(a) {
 		return -loss.Share >= minGainShare*a.worst.GetSlowdown()
 	}
 	return !host.hasStraggler

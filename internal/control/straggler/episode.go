@@ -44,6 +44,8 @@ type episode struct {
 	stall time.Duration
 	// isHostSlow: detection.CauseSlowHost has been the cause at some time.
 	isHostSlow bool
+	// wasConfirmed: the loss has had a visible source that is more than the jitter of system work.
+	wasConfirmed bool
 	// lacksDestination: no single host was quiet and had room for the ranks.
 	lacksDestination bool
 	// wasMoveDelayed: a move has waited because earlier ones had cost too much.
@@ -137,6 +139,7 @@ func (m *Mitigator) extendEpisode(now time.Time, interval time.Duration, host *h
 	e := host.episode
 	e.findings, e.worst, e.lossTime, host.noiseTime = findings, worst, now, now
 	e.isHostSlow = e.isHostSlow || worst.Cause == detection.CauseSlowHost
+	e.wasConfirmed = e.wasConfirmed || worst.HasVisibleSource && (worst.Cause != detection.CauseCPU || worst.StallShare >= strongStallShare)
 	e.stall += scaleDuration(interval, worst.StallShare)
 	for _, f := range findings {
 		limiter := m.sharedNaming
@@ -161,6 +164,9 @@ func (m *Mitigator) endEpisode(now time.Time, host *hostState) {
 	if host.episode != nil {
 		if host.episode.wasMoveDelayed && !m.isMovingFrom(host) {
 			m.limits.trustLevel = 0
+		}
+		if !host.episode.wasConfirmed {
+			m.background.addEpisode(host.episode)
 		}
 		m.reportEnd(now, host)
 		host.episode, host.hasStraggler = nil, false
@@ -187,13 +193,4 @@ func (m *Mitigator) listLeavingRanks(e *episode) []int {
 		return slices.Clone(all)
 	}
 	return affected
-}
-
-func (m *Mitigator) countNoisyHosts() (count int) {
-	for _, host := range m.hosts {
-		if host.episode != nil {
-			count++
-		}
-	}
-	return count
 }

@@ -93,10 +93,10 @@ func (m *Mitigator) reportEffect(now time.Time, a *attempt, isEffective bool, su
 	}
 }
 
-// reportRefusal reports why the named ranks of an episode stay, once for each reason.
+// reportRefusal reports why the named ranks of an episode stay, once for each reason. Its details follow a colon.
 func (m *Mitigator) reportRefusal(now time.Time, e *episode, a *attempt, reason string) {
-	if !slices.Contains(e.refusals, reason) && len(e.namedRanks) > 0 {
-		e.refusals = append(e.refusals, reason)
+	if kind, _, _ := strings.Cut(reason, ":"); !slices.Contains(e.refusals, kind) && len(e.namedRanks) > 0 {
+		e.refusals = append(e.refusals, kind)
 		m.reportAssessment(now, a, resultSkipped, describeRefusal(a.action, reason))
 	}
 }

@@ -10,6 +10,7 @@
 package straggler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -40,6 +41,7 @@ type Mitigator struct {
 	hosts      map[string]*hostState
 	costs      costModel
 	limits     moveLimits
+	background background
 	move       *move // the migration or restart that is not yet assessed, if any
 	decideTime time.Time
 	stallShare float64
@@ -105,7 +107,7 @@ func (m *Mitigator) RecordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64,
 // Call it at least once for each report of a host. workAtRisk is the running time that a restart would lose.
 func (m *Mitigator) Decide(now time.Time, workAtRisk time.Duration) ([]Action, []*gangpb.Event) {
 	interval := max(0, min(now.Sub(m.decideTime), detection.MaxSampleAge))
-	m.decideTime = now
+	m.decideTime, m.background.startTime = now, cmp.Or(m.background.startTime, now)
 	m.updateEpisodes(now, interval, m.detector.Evaluate(now))
 	m.assessMove(now)
 	for _, name := range slices.Sorted(maps.Keys(m.hosts)) {

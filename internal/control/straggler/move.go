@@ -83,7 +83,7 @@ func (m *Mitigator) finishMove(now time.Time, host *hostState, action Action, ou
 	switch {
 	case errors.Is(outcome.Err, ErrNoDestination) || status.Code(outcome.Err) == codes.ResourceExhausted:
 		e.lacksDestination, host.failedMoveCount = true, 0
-		m.reportRefusal(now, e, finished.attempt, ErrNoDestination.Error())
+		m.reportRefusal(now, e, finished.attempt, outcome.Err.Error())
 	case errors.Is(outcome.Err, ErrNoiseEnded) || errors.Is(outcome.Err, ErrTooCostly):
 		m.reportAssessment(now, finished.attempt, resultSkipped, describeRefusal(action, outcome.Err.Error()))
 	default:
@@ -108,10 +108,11 @@ func (m *Mitigator) assessMove(now time.Time) {
 	// The pace shows no gain if a throttle had restored it already, or if a save changes it as much as the noise did.
 	isGainHidden := finished.benefit.isThrottled || m.isTransferring && finished.worst.Cause == detection.CauseCPU
 	isEffective := m.isEffective(destination, finished.attempt) || isGainHidden && !destination.hasStraggler
-	if isEffective {
-		m.limits.backoff = backoff{}
-	} else {
+	switch {
+	case !isEffective:
 		m.limits.backoff, m.limits.ineffectiveSlowdown = m.limits.backoff.extend(now, ineffectiveDelay), finished.worst.GetSlowdown()
+	case !m.isHiddenByOtherHosts(finished.attempt):
+		m.limits.backoff = backoff{}
 	}
 	m.reportEffect(now, finished.attempt, isEffective, fmt.Sprintf("moving %s from %s", formatRanks(action.Ranks), action.Host),
 		fmt.Sprintf(", and cost %.2f s (predicted: %.2f s)", finished.actualCost.Seconds(), action.PredictedCost.Seconds()))

@@ -16,8 +16,6 @@ const (
 	moveHorizon = 15 * time.Second
 	// strongHorizon replaces it for a loss of strongStallShare, under which a pre-copy underestimates the link.
 	strongHorizon = 25 * time.Second
-	// A loss that has no visible source, or that the job's pace does not confirm, counts from this age on.
-	lastingAge = time.Minute
 	// From strongStallShare on, CPU noise needs no confirmation by the pace, whose history may hold earlier noise.
 	// A smaller loss during a save may be the save's own, and counts once that has ended.
 	strongStallShare = 0.2
@@ -100,7 +98,7 @@ func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit 
 		case isDistinct && e.worst.Cause == detection.CauseCPU && !loss.IsKnown:
 			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
 		case e.worst.IsUntimed && loss.IsKnown && !loss.IsSignificant:
-		case age >= lastingAge && e.stall.Seconds() >= detection.MinStallShare*age.Seconds():
+		case age >= m.background.getUnusualAge(e.onset) && (isDistinct && loss.IsSignificant || age >= maxUnusualAge) && e.stall.Seconds() >= detection.MinStallShare*age.Seconds():
 			return moveBenefit{episode: e, lossShare: e.stall.Seconds() / age.Seconds()}
 		}
 	}
@@ -176,14 +174,18 @@ func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit
 
 // findRefusal returns why action would not help or not pay, or "".
 func (m *Mitigator) findRefusal(now time.Time, benefit moveBenefit, action Action) string {
-	e, noisyCount := benefit.episode, m.countNoisyHosts()
+	e := benefit.episode
+	comparableCount, noisierCount := m.countOtherNoisyHosts(action.Host, e.worst.StallShare)
 	switch {
 	case m.limits.backoff.isActive(now) && e.worst.GetSlowdown() < minStallRatio*m.limits.ineffectiveSlowdown:
 		return "the last move did not make the job faster"
-	case noisyCount > 1 && 2*noisyCount > m.detector.CountHosts():
+	case noisierCount > 0:
+		return "another host slows the job more"
+	case comparableCount > 0 && float64(1+comparableCount) > maxNoisyHostShare*float64(m.detector.CountHosts()):
 		return "most of the job's hosts are noisy"
 	case action.Kind == Restart && e.stall < action.PredictedCost,
-		action.Kind == Migrate && benefit.estimateGain(now) < action.PredictedCost:
+		// The gain comes only once the job has left the comparable hosts too.
+		action.Kind == Migrate && benefit.estimateGain(now) < time.Duration(1+comparableCount)*action.PredictedCost:
 		return ErrTooCostly.Error()
 	case action.Kind == Migrate && m.limits.isExceeded(now, action.PredictedCost) && !benefit.isPaidFor(now, action):
 		e.wasMoveDelayed = true

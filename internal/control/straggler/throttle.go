@@ -210,8 +210,8 @@ func (m *Mitigator) adjustThrottles(now time.Time, host *hostState) {
 // computeShare assumes that the job's loss is proportional to the neighbor's share.
 func (m *Mitigator) computeShare(now time.Time, t *throttle) float64 {
 	start := t.periodStart.Add(effectDelay)
-	if t.share == minShare {
-		// This is the job's pace without the neighbor, also if the program itself has changed.
+	if m.isNoiseAtMinimum(start) {
+		// This is the job's pace without its neighbors, also if the program itself has changed.
 		t.reference = t.reference.MoveToward(m.detector.MeasureLevel(start), referenceWeight)
 	}
 	loss := m.detector.MeasureLoss(t.reference, start)
@@ -227,6 +227,16 @@ func (m *Mitigator) computeShare(now time.Time, t *throttle) float64 {
 		return max(share, harmlessGrowthFactor*t.share)
 	}
 	return share
+}
+
+// isNoiseAtMinimum reports whether all throttles are at minShare, and no other noise has begun since start.
+func (m *Mitigator) isNoiseAtMinimum(start time.Time) bool {
+	for _, host := range m.hosts {
+		if host.episode != nil && host.episode.start.After(start) || slices.ContainsFunc(host.throttles, func(t *throttle) bool { return t.share > minShare }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h *hostState) findThrottle(neighbor string) *throttle {

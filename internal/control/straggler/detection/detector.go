@@ -167,7 +167,7 @@ func (d *Detector) GetWindow() time.Duration { return toDuration(windowSpanCount
 
 // Evaluate tests the spans that are complete, and returns the ranks that lose time to a neighbor.
 func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
-	d.pace.closeBucket(now, d.spanSeconds)
+	d.pace.closeBucket(now, d.spanSeconds, d.load)
 	var current, updated []*rankHistory
 	var indexes []int
 	for index := range d.ranks {

@@ -77,6 +77,10 @@ type rankHistory struct {
 	paceShare float64
 	// isOngoing: the newest span has a loss too.
 	isOngoing bool
+	// workRiseTime is when the rank's work was last slower than its history for no reason that its host shows.
+	// workRiseShare is the share of its time that this took.
+	workRiseTime  time.Time
+	workRiseShare float64
 }
 
 // measures is what a baseline compares.
@@ -157,6 +161,9 @@ func (r *rankHistory) testSpan(nominalSeconds float64, b baseline) {
 	r.suspicion.total = r.suspicion.total.addScaled(span, 1)
 	r.suspicion.spanCount++
 	r.updateLoss(b)
+	if r.workTest.isAlarm && r.loss.cause == "" && !r.sample.GetIsUntimed() {
+		r.workRiseTime, r.workRiseShare = r.sampleTime, getLostShare(r.window.getWork(), r.window.getWorkRatio(r.quiet.getRates()))
+	}
 	newest := r.sumSpans(paceSpanCount).getRates()
 	r.paceShare = min(newest.getBusy(), newest[onCPU]+newest[runDelay]+newest[steal])
 	r.isOngoing = max(cpuShare, workShare) >= max(driftShare, r.loss.share/2)

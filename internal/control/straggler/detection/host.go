@@ -186,6 +186,8 @@ func (d *Detector) testOnset(now time.Time, host *hostHistory, isExplained bool)
 	}
 	switch {
 	case age < d.GetWindow() || !loss.IsKnown && age < longest || isExplained:
+	case loss.IsSignificant && host.findNewLoad() == CauseNeighbor && d.hasMoreWork(host, loss.Share):
+		host.acceptLoad()
 	case loss.IsSignificant, onset.stallShare > 0 && loss.Share >= driftShare:
 		onset.stallShare = loss.Share
 	case onset.stallShare > 0 && !loss.IsKnown:
@@ -194,6 +196,26 @@ func (d *Detector) testOnset(now time.Time, host *hostHistory, isExplained bool)
 	default:
 		onset.stallShare = 0
 	}
+}
+
+// hasMoreWork reports whether a rank's own work explains half of the job's lossShare since the onset on host.
+// The host's load can slow the work of most of its ranks, but not that of a few, nor that on another host.
+func (d *Detector) hasMoreWork(host *hostHistory, lossShare float64) bool {
+	earliest := host.onset.start.Add(-recentWindowCount * d.GetWindow())
+	var localCount, otherCount int
+	for index := range d.ranks {
+		switch rank := &d.ranks[index]; {
+		case rank.workRiseTime.Before(earliest) || 2*rank.workRiseShare < lossShare:
+		case rank.host == host:
+			localCount++
+		default:
+			otherCount++
+		}
+	}
+	if 2*localCount > len(host.ranks) {
+		return otherCount > localCount
+	}
+	return localCount+otherCount > 0
 }
 
 // minHostSlowness is above the error of a host's speed probes.

@@ -1,6 +1,7 @@
 package detection
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ const (
 	recentWindowCount = 3
 	// A loss is significant from this multiple of the jitter on.
 	minJitterMultiple = 2
+	// loadTolerance is the rise of a bucket's load, in CPUs, below which it counts as equal.
+	loadTolerance = 0.75
 	// deviationsPerMAD converts a median absolute deviation to a standard deviation.
 	deviationsPerMAD = 1.48
 )
@@ -21,6 +24,8 @@ const (
 type paceBucket struct {
 	end                time.Time
 	callCount, seconds float64
+	// load is the most foreign work on any host at end, in CPUs.
+	load float64
 }
 
 // paceMeter records the job's pace, in MPI calls a second of a rank. It has one series for the times
@@ -44,11 +49,11 @@ func (p *paceMeter) addCalls(callCount, seconds float64) {
 	p.open.seconds += seconds
 }
 
-func (p *paceMeter) closeBucket(now time.Time, spanSeconds float64) {
+func (p *paceMeter) closeBucket(now time.Time, spanSeconds, load float64) {
 	if p.open.callCount == 0 || now.Sub(p.openTime).Seconds() < minSpanShare*spanSeconds {
 		return
 	}
-	p.open.end = now
+	p.open.end, p.open.load = now, load
 	series := &p.series[p.getSeriesIndex()]
 	*series = append((*series)[max(0, len(*series)+1-maxBucketCount):], p.open)
 	p.open, p.openTime = paceBucket{}, now
@@ -93,6 +98,7 @@ func (d *Detector) ComputeBaseline(end time.Time) (baseline PaceBaseline) {
 		if len(buckets) < recentWindowCount*windowSpanCount {
 			continue
 		}
+		buckets = selectUnloadedBuckets(buckets)
 		var paces []float64
 		for window := range slices.Chunk(buckets[len(buckets)%windowSpanCount:], windowSpanCount) {
 			paces = append(paces, computePace(window))
@@ -108,6 +114,18 @@ func (d *Detector) ComputeBaseline(end time.Time) (baseline PaceBaseline) {
 		baseline.jitters[index] = deviationsPerMAD * selectQuantile(paces, 0.5)
 	}
 	return baseline
+}
+
+// selectUnloadedBuckets leaves out the buckets with more load than the last windows had at their least, if enough remain.
+// Frequent noise would otherwise become the usual pace.
+func selectUnloadedBuckets(buckets []paceBucket) []paceBucket {
+	const minCount = recentWindowCount * windowSpanCount
+	least := slices.MinFunc(buckets[len(buckets)-minCount:], func(a, b paceBucket) int { return cmp.Compare(a.load, b.load) })
+	selected := slices.DeleteFunc(slices.Clone(buckets), func(b paceBucket) bool { return b.load > least.load+loadTolerance })
+	if len(selected) < minCount {
+		return buckets
+	}
+	return selected
 }
 
 // MeasureLevel returns a baseline that consists of the pace since start alone.
