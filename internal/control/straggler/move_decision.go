@@ -86,8 +86,20 @@ func (b moveBenefit) isPaidFor(now time.Time, action Action) bool {
 // estimateBenefit returns a zero lossShare unless the host's noise has lasted and is certain enough.
 func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit {
 	if e := host.episode; host.hasStraggler && e.worst.Cause != detection.CauseCommodity && now.Sub(e.start) >= minEpisodeAge {
-		if age := now.Sub(e.onset); e.wasConfirmed || age >= m.background.getUnusualAge(e.onset) {
-			return moveBenefit{episode: e, lossShare: min(e.worst.StallShare, e.stall.Seconds()/age.Seconds())}
+		loss := m.detector.MeasureLoss(e.baseline, slices.MaxFunc([]time.Time{e.onset, e.remedyTime}, time.Time.Compare))
+		// The mean since the onset keeps a burst from making weak noise strong.
+		isStrong := min(e.worst.StallShare, e.stall.Seconds()/now.Sub(e.onset).Seconds()) >= strongStallShare
+		isDistinct := isStrong || !m.isTransferring || m.isMovingFrom(host)
+		switch age := now.Sub(e.onset); {
+		case isStrong && e.worst.Cause == detection.CauseCPU && e.worst.IsDedicated && !e.worst.IsUntimed:
+			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
+		case isDistinct && e.worst.HasVisibleSource && loss.IsSignificant:
+			return moveBenefit{episode: e, lossShare: min(loss.Share, e.worst.StallShare)}
+		case isDistinct && e.worst.Cause == detection.CauseCPU && !loss.IsKnown:
+			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
+		case e.worst.IsUntimed && loss.IsKnown && !loss.IsSignificant:
+		case age >= m.background.getUnusualAge(e.onset) && (isDistinct && loss.IsSignificant || age >= maxUnusualAge) && e.stall.Seconds() >= detection.MinStallShare*age.Seconds():
+			return moveBenefit{episode: e, lossShare: e.stall.Seconds() / age.Seconds()}
 		}
 	}
 	for _, t := range host.throttles {
