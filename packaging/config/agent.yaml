@@ -20,6 +20,9 @@ join_token_file: /etc/gang/token
 #health_check: mountpoint -q /data
 #health_check_interval: 10s
 
+# Cgroups of other schedulers that the agent may throttle when they slow a rank.
+#neighbor_cgroups: [/kubepods.slice]
+
 # How long a stop waits until the host's MPI jobs are moved or saved. Keep it below TimeoutStopSec of the unit.
 #stop_timeout: 10m
 

@@ -169,7 +169,7 @@ func (a *agent) openZones() (err error) {
 	a.zones, err = zone.Open(zone.Config{
 		Name: a.config.Name, CPUs: a.config.CPUs, ReservedCPUCount: a.config.ReservedCPUCount, SharedCPUs: a.config.SharedCPUs,
 		ReservedMemoryBytes: a.config.ReservedMemoryBytes, StagingMemoryBytes: a.config.StagingMemoryBytes,
-		StateDirectory: GetZoneDirectory(a.config.DataDirectory), Logger: a.config.Logger,
+		NeighborCgroups: a.config.NeighborCgroups, StateDirectory: GetZoneDirectory(a.config.DataDirectory), Logger: a.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -264,7 +264,7 @@ func (a *agent) describeHost() error {
 		InstanceId: rand.Text(), AgentPid: int32(os.Getpid()), CpuClass: vm.GetCPUClass(),
 		ReservedCpuCount: uint32(a.config.ReservedCPUCount), ReservedMemoryBytes: a.config.ReservedMemoryBytes,
 		StagingMemoryBytes: a.config.StagingMemoryBytes, StorageBytesPerSecond: a.config.StorageBytesPerSecond,
-		Isolation: a.zones.ListIsolation(),
+		Isolation: a.zones.ListIsolation(), CommodityMemoryBytes: a.zones.GetCommodityBytes(),
 	}
 	for _, cpu := range a.zones.ListCPUs() {
 		a.description.Cpus = append(a.description.Cpus, int32(cpu))

@@ -37,6 +37,8 @@ type Config struct {
 	StagingMemoryBytes uint64
 	// StorageBytesPerSecond is the checkpoint bandwidth of the slower of disk and link, or 0 if unknown.
 	StorageBytesPerSecond uint64
+	// NeighborCgroups is that of zone.Config.
+	NeighborCgroups []string
 	// HiddenPaths are unreadable for guests, like DataDirectory.
 	HiddenPaths []string
 	// HealthCheck, if set, is a shell command that runs every HealthCheckInterval. Its failure is a fault of the host.

@@ -70,6 +70,7 @@ func (a *application) newAgentCommand() *cobra.Command {
 	addAgentStorageFlags(flags, &agent.StagingMemory, &agent.StorageBandwidth)
 	flags.BoolVar(&agent.SharedCPUs, "shared-cpus", false, "other agents use the same CPUs, so none is exclusive")
 	flags.StringArrayVar(&agent.HiddenPaths, "hide", nil, "`path` that jobs must not read, besides the data directory (repeatable)")
+	addNeighborCgroupsFlag(flags, &agent.NeighborCgroups)
 	addHealthCheckFlags(flags, &agent.HealthCheck, &agent.HealthCheckInterval)
 	agent.StopTimeout = config.Duration(daemon.DefaultStopTimeout)
 	flags.Var(&agent.StopTimeout, "stop-timeout", "longest time for which SIGTERM waits until the host's MPI jobs are moved or saved")
@@ -89,6 +90,10 @@ func (a *application) newAgentCommand() *cobra.Command {
 		agent.IsStopImmediate = func() bool { return errors.Is(context.Cause(ctx), interruption{syscall.SIGINT}) }
 		return agent.Run(ctx)
 	})
+}
+
+func addNeighborCgroupsFlag(flags *pflag.FlagSet, paths *[]string) {
+	flags.StringSliceVar(paths, "neighbor-cgroups", nil, "`paths` of other schedulers' cgroups, as in /proc/PID/cgroup, that the agent may throttle when they slow a rank")
 }
 
 func addHealthCheckFlags(flags *pflag.FlagSet, command *string, interval *config.Duration) {

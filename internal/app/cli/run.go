@@ -161,6 +161,7 @@ func (a *application) newBatchCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().StringVar(&host, "host", "", "host to run on (default: the least loaded)")
+	job.AddBatchFlags(command.Flags())
 	job.AddCommonFlags(command.Flags())
 	options.addFlags(command.Flags())
 	registerFlagCompletion(command, "host", a.completeHost)

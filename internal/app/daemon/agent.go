@@ -42,6 +42,8 @@ type Agent struct {
 	// StorageBandwidth is in bytes per second.
 	StorageBandwidth config.Size
 	SharedCPUs       bool
+	// NeighborCgroups are those of other schedulers that the agent may throttle.
+	NeighborCgroups []string
 	// HiddenPaths are absolute. The data directory is always hidden.
 	HiddenPaths []string
 	// HealthCheck is a shell command.
@@ -100,6 +102,7 @@ func (a Agent) Run(ctx context.Context) error {
 			StorageBytesPerSecond: uint64(a.StorageBandwidth),
 			SharedCPUs:            a.SharedCPUs,
 			HiddenPaths:           append(slices.Clone(a.HiddenPaths), a.DataDirectory),
+			NeighborCgroups:       a.NeighborCgroups,
 			HealthCheck:           a.HealthCheck,
 			HealthCheckInterval:   time.Duration(a.HealthCheckInterval),
 			GetStopTimeout:        a.getStopTimeout,

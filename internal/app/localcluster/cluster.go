@@ -84,6 +84,9 @@ func (c cluster) listHosts() []node {
 		"--storage-bandwidth", fmt.Sprintf("%dB", c.Options.StorageBandwidth),
 		"--shared-cpus=" + strconv.FormatBool(c.Resources.SharesCPUs),
 	}
+	for _, path := range c.Options.NeighborCgroups {
+		common = append(common, "--neighbor-cgroups", path)
+	}
 	if c.Options.HealthCheck != "" {
 		common = append(common, "--health-check", c.Options.HealthCheck)
 	}

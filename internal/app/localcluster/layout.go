@@ -54,6 +54,7 @@ type Options struct {
 	ReservedMemory      config.Size     `json:"reserved_memory"`
 	StagingMemory       config.Size     `json:"staging_memory"`
 	StorageBandwidth    config.Size     `json:"storage_bandwidth"`
+	NeighborCgroups     []string        `json:"neighbor_cgroups,omitzero"`
 	HealthCheck         string          `json:"health_check,omitzero"`
 	HealthCheckInterval config.Duration `json:"health_check_interval,omitzero"`
 	FailureTimeout      config.Duration `json:"failure_timeout,omitzero"`
@@ -65,6 +66,9 @@ type Options struct {
 func (o Options) merge(stored Options) Options {
 	if o.SharedPaths == nil {
 		o.SharedPaths = stored.SharedPaths
+	}
+	if o.NeighborCgroups == nil {
+		o.NeighborCgroups = stored.NeighborCgroups
 	}
 	if o.OutboundNetworks == nil {
 		o.OutboundNetworks = stored.OutboundNetworks
@@ -79,6 +83,7 @@ func (o Options) merge(stored Options) Options {
 		ReservedMemory:      cmp.Or(o.ReservedMemory, stored.ReservedMemory),
 		StagingMemory:       cmp.Or(o.StagingMemory, stored.StagingMemory),
 		StorageBandwidth:    cmp.Or(o.StorageBandwidth, stored.StorageBandwidth),
+		NeighborCgroups:     o.NeighborCgroups,
 		HealthCheck:         cmp.Or(o.HealthCheck, stored.HealthCheck),
 		HealthCheckInterval: cmp.Or(o.HealthCheckInterval, stored.HealthCheckInterval),
 		FailureTimeout:      cmp.Or(o.FailureTimeout, stored.FailureTimeout),

@@ -68,6 +68,10 @@ type Job struct {
 	OutboundDestinations []string
 	// OutputOnly has the directories of the input whose contents are not uploaded.
 	OutputOnly []string
+	// BatchCPUCount and BatchMemory are 0 for a batch job that does not declare them.
+	BatchCPUCount Count
+	BatchMemory   Size
+	Requeues      bool
 	// The next three are set only by job files.
 	IsBatch      bool
 	EnsembleName string
@@ -108,6 +112,13 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&j.Mounts, "mount", nil, "host `path` that every host must have, visible even in /tmp or ~/.ssh (repeatable)")
 	flags.VarP(&j.TimeLimit, "time-limit", "t", "end the job after this much running time")
 	flags.Var(NewDecimalValue(&j.Priority), "priority", "jobs with higher values start first, and preempt your MPI jobs with lower ones; other users' only if an administrator allows it")
+}
+
+// AddBatchFlags declares the settings that only batch jobs have.
+func (j *Job) AddBatchFlags(flags *pflag.FlagSet) {
+	flags.Var(&j.BatchCPUCount, "cpus", "wait until a host has this many CPUs free for batch jobs (default: share them)")
+	flags.Var(&j.BatchMemory, "memory", "wait until a host has this much memory free for batch jobs, and limit the job to it (default: share it)")
+	flags.BoolVar(&j.Requeues, "requeue", false, "start again on another host if the job's host fails")
 }
 
 // AddFlags declares all settings of an MPI job.

@@ -103,6 +103,9 @@ func parseJob(defaults, entries []entry, line int, environment []string) (*Job, 
 	job.Line = line
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	job.AddFlags(flags)
+	if slices.ContainsFunc(slices.Concat(defaults, entries), func(e entry) bool { return e.getFlagName() == "batch" }) {
+		job.AddBatchFlags(flags)
+	}
 	flags.BoolVar(&job.IsBatch, "batch", false, "")
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		return pflag.NormalizedName(resolveKeyAlias(name))
@@ -122,7 +125,19 @@ func parseJob(defaults, entries []entry, line int, environment []string) (*Job, 
 	if job.IsBatch {
 		return job, job.dropMPISettings(entries)
 	}
-	return job, nil
+	return job, checkNoBatchSettings(entries)
+}
+
+// checkNoBatchSettings takes the entries of a job with `batch: false`, which ignores such settings among the defaults.
+func checkNoBatchSettings(entries []entry) error {
+	batch := pflag.NewFlagSet("", pflag.ContinueOnError)
+	NewJob().AddBatchFlags(batch)
+	for _, entry := range entries {
+		if batch.Lookup(entry.getFlagName()) != nil {
+			return entry.wrapError(errors.New("only a job with `batch: true` takes this key; an MPI job has cpus_per_rank and memory_per_rank"))
+		}
+	}
+	return nil
 }
 
 // applyEnvironment returns the job's variables, to which the other keys can refer, wherever they are set.
@@ -149,6 +164,7 @@ func (j *Job) applyEnvironment(entries []entry, environment []string) (*expander
 func (j *Job) dropMPISettings(entries []entry) error {
 	common := pflag.NewFlagSet("", pflag.ContinueOnError)
 	NewJob().AddCommonFlags(common)
+	NewJob().AddBatchFlags(common)
 	for _, entry := range entries {
 		if name := resolveKeyAlias(entry.getFlagName()); common.Lookup(name) == nil && !slices.Contains([]string{"batch", "command", "ensemble"}, name) {
 			return entry.wrapError(errors.New("a batch job does not take this key"))

@@ -43,9 +43,9 @@ type host struct {
 	connectedAt time.Duration
 
 	// The ledger, which chargeJob derives from the jobs' records.
-	used          scheduler.Resources
-	batchJobCount int
-	jobs          map[string]*job
+	used  scheduler.Resources
+	batch scheduler.BatchUsage
+	jobs  map[string]*job
 	// spare is what the standby plans of waiting jobs reserve beside used.
 	spare scheduler.Resources
 	// replicaCount is the number of second copies that the jobs' current plans send here.
@@ -180,21 +180,22 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 				MemoryBytes:           int64(description.GetReservedMemoryBytes()),
 				StorageBytesPerSecond: int64(description.GetStorageBytesPerSecond()),
 			},
-			Used:              h.used.Add(h.spare, 1),
-			Noise:             h.load.GetNoise(),
-			AverageNoise:      h.load.GetAverageNoise(),
-			EpisodeCount:      h.stragglers.CountEpisodes(c.now),
-			SinceStraggler:    h.stragglers.GetTimeSinceStraggler(c.now),
-			HiddenLoss:        h.stragglers.GetHiddenLoss(),
-			NeighborCPUs:      h.load.GetNeighborCpus(),
-			DiskQueueLength:   h.load.GetDiskQueueLength(),
-			Speed:             scheduler.Speed{Compute: h.load.GetComputeSpeed(), MemoryBytesPerSecond: h.load.GetMemoryBytesPerSecond()},
-			CommodityCPUCount: len(description.GetCpus()) - int(description.GetReservedCpuCount()),
-			IsThrottled:       h.load.GetCommodityShare() > 0 && h.load.GetCommodityShare() < 1,
-			BatchJobCount:     h.batchJobCount,
-			ReplicaCount:      h.replicaCount,
-			IsDiskLow:         h.load.GetIsDiskLow(),
-			StoreFreeBytes:    h.load.GetStoreFreeBytes(),
+			Used:                 h.used.Add(h.spare, 1),
+			Noise:                h.load.GetNoise(),
+			AverageNoise:         h.load.GetAverageNoise(),
+			EpisodeCount:         h.stragglers.CountEpisodes(c.now),
+			SinceStraggler:       h.stragglers.GetTimeSinceStraggler(c.now),
+			HiddenLoss:           h.stragglers.GetHiddenLoss(),
+			NeighborCPUs:         h.load.GetNeighborCpus(),
+			DiskQueueLength:      h.load.GetDiskQueueLength(),
+			Speed:                scheduler.Speed{Compute: h.load.GetComputeSpeed(), MemoryBytesPerSecond: h.load.GetMemoryBytesPerSecond()},
+			CommodityCPUCount:    len(description.GetCpus()) - int(description.GetReservedCpuCount()),
+			IsThrottled:          h.load.GetCommodityShare() > 0 && h.load.GetCommodityShare() < 1,
+			Batch:                h.batch,
+			CommodityMemoryBytes: int64(min(description.GetCommodityMemoryBytes(), maxHostCapacity)),
+			ReplicaCount:         h.replicaCount,
+			IsDiskLow:            h.load.GetIsDiskLow(),
+			StoreFreeBytes:       h.load.GetStoreFreeBytes(),
 		})
 	}
 	return scheduler.NewCluster(hosts)

@@ -221,7 +221,8 @@ func (c *Core) chargeJob(j *job, sign int, staleHosts map[string]bool) {
 	}
 	charge(saved.GetCoordinator(), 0)
 	if j.isBatch() {
-		c.hostsByName[saved.GetCoordinator()].batchJobCount += sign
+		h := c.hostsByName[saved.GetCoordinator()]
+		h.batch = h.batch.Add(getBatchUsage(j.GetSpec()), sign)
 		return
 	}
 	for _, placement := range saved.GetRanks() {

@@ -185,35 +185,6 @@ func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *jo
 	}
 }
 
-func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
-	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.GetSpec().GetPriority(), a.GetSpec().GetPriority()) })
-	// Free room only shrinks during a pass.
-	isFull := map[string]bool{}
-	for _, j := range jobs {
-		if input := c.findUnreachableInput(j); input != nil {
-			c.keepQueued(j, "waiting for a host that holds the input: "+formatAwaitedHolders(input))
-			continue
-		}
-		name := j.GetSpec().GetHost()
-		if !isFull[name] {
-			if target := cluster.SelectBatchHost(name); target != nil {
-				target.BatchJobCount++
-				c.startJob(j, []string{target.Name})
-				continue
-			}
-		}
-		isFull[name] = true
-		c.keepQueued(j, c.mentionFullDisks(explainBatchShortage(name)))
-	}
-}
-
-func explainBatchShortage(name string) string {
-	if name == "" {
-		return fmt.Sprintf("no host is ready with fewer than %d batch jobs", scheduler.MaxBatchJobsPerHost)
-	}
-	return fmt.Sprintf("host %s is not ready, or runs %d batch jobs", name, scheduler.MaxBatchJobsPerHost)
-}
-
 // keepQueued records why the job cannot start now, or refuses it if it must not wait.
 func (c *Core) keepQueued(j *job, reason string) {
 	if j.GetSpec().GetNoQueue() && j.GetIncarnation() == 0 && !c.IsStarting() {

@@ -154,27 +154,6 @@ func (c *Core) submitJob(j *job) {
 	}
 }
 
-// checkBatchAdmission refuses a batch job that cannot be accepted. Otherwise it returns the upload hosts.
-func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) (uploadHosts []string, err error) {
-	if spec.GetHost() != "" {
-		if _, err := c.findHost(spec.GetHost()); err != nil {
-			return nil, err
-		}
-	}
-	cluster := c.buildCluster((*host).isSchedulable)
-	if target := cluster.SelectBatchHost(spec.GetHost()); target != nil {
-		uploadHosts = []string{target.Name}
-	} else if spec.GetNoQueue() {
-		return nil, status.Errorf(codes.ResourceExhausted, "the job cannot start now: %s", explainBatchShortage(spec.GetHost()))
-	}
-	// A draining host still takes a second copy.
-	upCount := len(c.listHostNames((*host).isLive))
-	if uploadHosts = c.selectUploadHosts(uploadHosts); len(uploadHosts) == 0 || upCount < c.countRequiredCopies(spec) {
-		return nil, c.newUploadError(fmt.Sprintf("it needs %d hosts, one of them ready; hosts that are up: %d", c.countRequiredCopies(spec), upCount))
-	}
-	return uploadHosts, nil
-}
-
 func (c *Core) newUploadError(reason string) error {
 	code := codes.ResourceExhausted
 	if slices.ContainsFunc(c.hosts, (*host).isUndecided) {

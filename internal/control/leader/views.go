@@ -198,7 +198,7 @@ func (h *host) buildView() *gangpb.Host {
 		Load:                    h.load,
 		ReservedCpusUsed:        uint32(h.used.CPUs + h.spare.CPUs),
 		ReservedMemoryBytesUsed: uint64(h.used.MemoryBytes + h.spare.MemoryBytes),
-		BatchJobCount:           uint32(h.batchJobCount),
+		BatchJobCount:           uint32(h.batch.JobCount),
 		Quarantine:              h.record.GetQuarantine(),
 		Faults:                  h.health.faults,
 	}

@@ -80,8 +80,10 @@ type Host struct {
 	// NewCluster sets these.
 	isSlow, isBelowUsualSpeed bool
 
-	BatchJobCount     int
+	Batch             BatchUsage
 	CommodityCPUCount int
+	// CommodityMemoryBytes is 0 when unknown.
+	CommodityMemoryBytes int64
 	// IsThrottled is set while batch work on the host is restrained.
 	IsThrottled bool
 	// ReplicaCount is the number of second copies that running jobs send to this host.
@@ -166,7 +168,7 @@ func (c *Cluster) Clone() *Cluster {
 func (c *Cluster) CloneEmpty() *Cluster {
 	empty := c.Clone()
 	for index := range empty.hosts {
-		empty.hosts[index].Used = Resources{}
+		empty.hosts[index].Used, empty.hosts[index].Batch = Resources{}, BatchUsage{}
 	}
 	return empty
 }

@@ -245,7 +245,7 @@ func packSlots(candidates []candidate, slotCount int) []string {
 		return cmp.Or(cmp.Compare(rackSlots[b], rackSlots[a]), cmp.Compare(a, b))
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(compareNoise(a.Host, b.Host), cmp.Compare(b.freeSlots, a.freeSlots), CompareTrueFirst(a.BatchJobCount == 0, b.BatchJobCount == 0),
+		return cmp.Or(compareNoise(a.Host, b.Host), cmp.Compare(b.freeSlots, a.freeSlots), CompareTrueFirst(a.Batch.JobCount == 0, b.Batch.JobCount == 0),
 			compareRacks(a.Rack, b.Rack))
 	})
 	deferSharedCPUs(candidates)

@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// MaxBatchJobsPerHost bounds the batch jobs that run on one host at a time.
-const MaxBatchJobsPerHost = 64
-
 // MigrationRequest describes ranks that move together.
 type MigrationRequest struct {
 	RankCount     int
@@ -31,7 +28,7 @@ func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 		return cmp.Or(
 			CompareTrueFirst(!a.IsDiskLow, !b.IsDiskLow),
 			compareNoise(a, b),
-			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
+			cmp.Compare(a.Batch.JobCount, b.Batch.JobCount),
 			CompareTrueFirst(!a.hasBusyNeighbor(), !b.hasBusyNeighbor()),
 			CompareTrueFirst(slices.Contains(request.Holders, a.Name), slices.Contains(request.Holders, b.Name)),
 			cmp.Compare(b.Used.CPUs, a.Used.CPUs),
@@ -83,28 +80,6 @@ func (c *Cluster) spreadRanks(request MigrationRequest, hostCount int) (destinat
 		destinations = append(destinations, slices.Repeat([]string{selected.Name}, request.RankCount)...)
 	}
 	return destinations
-}
-
-// SelectBatchHost returns the host for another batch job, or nil. It avoids hosts on which batch work
-// slows ranks, and fills the commodity CPUs of hosts without ranks first. A name other than "" permits
-// only that host.
-func (c *Cluster) SelectBatchHost(name string) *Host {
-	isEligible := func(host *Host) bool {
-		return host.BatchJobCount < MaxBatchJobsPerHost && (name == "" || host.Name == name)
-	}
-	return c.selectBest(isEligible, func(a, b *Host) int {
-		return cmp.Or(
-			CompareTrueFirst(!a.isHarmedByBatchWork(), !b.isHarmedByBatchWork()),
-			cmp.Compare(a.BatchJobCount/max(1, a.CommodityCPUCount), b.BatchJobCount/max(1, b.CommodityCPUCount)),
-			CompareTrueFirst(a.Used.CPUs == 0, b.Used.CPUs == 0),
-			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
-			cmp.Compare(a.Used.CPUs, b.Used.CPUs),
-		)
-	})
-}
-
-func (h *Host) isHarmedByBatchWork() bool {
-	return h.Used.CPUs > 0 && (h.IsThrottled || h.SinceStraggler != nil && *h.SinceStraggler < minDisturbedTime)
 }
 
 // ReplicaRequest describes an image that needs another copy.

@@ -71,8 +71,8 @@ func TestBatchJobsFillHostsWithoutRanksFirst(t *testing.T) {
 	})
 	var actual []string
 	for range 8 {
-		host := cluster.SelectBatchHost("")
-		host.BatchJobCount++
+		host := cluster.SelectBatchHost(BatchRequest{Usage: NewBatchUsage(0, 0)})
+		host.Batch = host.Batch.Add(NewBatchUsage(0, 0), 1)
 		actual = append(actual, host.Name)
 	}
 	if expected := []string{"spare 1", "spare 2", "spare 1", "spare 2", "ranks", "ranks", "spare 1", "spare 2"}; !slices.Equal(actual, expected) {

@@ -185,6 +185,7 @@ func (j *job) runInZone(directory *jobDirectory) (end ending, err error) {
 		return end, err
 	}
 	defer group.Release()
+	group.SetDemand(int(j.description.Spec.BatchCpuCount), j.description.Spec.BatchMemoryBytes)
 	j.group.Store(group)
 	defer j.group.Store(nil)
 	config, err := guestenv.BuildSandboxConfig(j.description, directory.mountPath, j.config.HiddenPaths)

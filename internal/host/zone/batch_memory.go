@@ -59,6 +59,10 @@ func (z *Zones) balanceBatchMemory() {
 
 // applyMemoryPlan ignores errors: the group or a process may be gone, and the zone's limit applies anyway.
 func (b *BatchGroup) applyMemoryPlan(plan memoryPlan) {
+	if declaredBytes := b.memoryBytes.Load(); declaredBytes > 0 {
+		// The scheduler has counted that much for the job.
+		plan = memoryPlan{limitBytes: declaredBytes, isProtected: true}
+	}
 	_ = b.group.cgroup.limitMemory(plan.limitBytes)
 	if b.isProtected.Swap(plan.isProtected) == plan.isProtected {
 		return

@@ -148,8 +148,13 @@ func readRecordedDirectories(stateDirectory string) []string {
 }
 
 // RemoveLeftovers removes the cgroups of an agent that no longer runs, and kills the processes in
-// its slots and batch groups. stateDirectory is that agent's Config.StateDirectory.
+// its slots and batch groups. It lifts its throttles of neighbor cgroups. stateDirectory is that agent's Config.StateDirectory.
 func RemoveLeftovers(stateDirectory string) error {
+	limitsErr := restoreRecordedLimits(stateDirectory)
+	return errors.Join(limitsErr, removeRecordedCgroups(stateDirectory))
+}
+
+func removeRecordedCgroups(stateDirectory string) error {
 	var err error
 	var roots, leaves []string
 	for _, directory := range readRecordedDirectories(stateDirectory) {

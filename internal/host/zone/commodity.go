@@ -20,6 +20,10 @@ type BatchGroup struct {
 	zones *Zones
 	id    string
 	group processGroup
+	// isForeign is set for a cgroup of Config.NeighborCgroups, which is outside the zone.
+	isForeign bool
+	// memoryBytes is the job's own limit, or 0.
+	memoryBytes atomic.Uint64
 
 	throttle    throttle
 	ioCounter   counterFile
@@ -43,6 +47,7 @@ func (z *Zones) NewBatchGroup(id string) (*BatchGroup, error) {
 	name := fmt.Sprintf("%s%d-%s", batchPrefix, z.groupCount, url.PathEscape(id))
 	z.mu.Unlock()
 
+	defer z.updateExtension()
 	defer z.balanceBatchMemory()
 	z.pinMu.RLock()
 	defer z.pinMu.RUnlock()
@@ -58,11 +63,19 @@ func (z *Zones) NewBatchGroup(id string) (*BatchGroup, error) {
 	return batch, nil
 }
 
+// SetDemand gives the group the CPU weight of cpuCount undeclared jobs, and limits its memory. Zeros mean undeclared.
+func (b *BatchGroup) SetDemand(cpuCount int, memoryBytes uint64) {
+	_ = b.group.cgroup.setCPUWeight(cpuCount) // Without it, jobs share the CPUs by their threads.
+	if b.memoryBytes.Store(memoryBytes); memoryBytes > 0 {
+		b.zones.balanceBatchMemory()
+	}
+}
+
 // Attach moves a process into the group. Its later children inherit the group.
 func (b *BatchGroup) Attach(pid int) error {
 	b.zones.pinMu.RLock()
 	defer b.zones.pinMu.RUnlock()
-	err := errors.Join(b.group.attach(pid, b.zones.GetHousekeepingCPUs()), b.zones.agent.resetPriority(pid))
+	err := errors.Join(b.group.attach(pid, b.zones.listBatchCPUs()), b.zones.agent.resetPriority(pid))
 	if err == nil {
 		err = errors.Join(setIdlePriority(pid), adjustOOMScore(pid, victimAdjustment))
 		b.isProtected.Store(false)
@@ -109,10 +122,10 @@ func (b *BatchGroup) close() {
 	b.cacheMisses.close()
 }
 
-// listNeighbors returns the batch jobs' groups and that of other schedulers.
+// listNeighbors returns the batch jobs' groups and those of other schedulers.
 func (z *Zones) listNeighbors() []*BatchGroup {
 	groups, _ := z.listBatchGroups()
-	return append(groups, z.external)
+	return append(append(groups, z.external), z.neighborCgroups...)
 }
 
 // listNeighborUsage returns the counters of the groups that have run, sorted by name.

@@ -30,6 +30,8 @@ func (c *counterFile) read(path string) string {
 	for c.file != nil {
 		size, err := unix.Pread(int(c.file.Fd()), c.buffer, 0)
 		if err != nil {
+			_ = c.file.Close() // Another scheduler may create its cgroup again.
+			c.file = nil
 			break
 		}
 		if size < len(c.buffer) {

@@ -47,7 +47,7 @@ type loadMonitor struct {
 
 // GetLoad returns the host's load, without the fields about the store.
 func (z *Zones) GetLoad() *gangpb.HostLoad {
-	load := &gangpb.HostLoad{CommodityShare: z.getCommodityShare()}
+	load := &gangpb.HostLoad{CommodityShare: z.getCommodityShare(), ThrottledJobs: z.listThrottledJobs()}
 	load.ComputeSpeed, load.MemoryBytesPerSecond = z.speed.getSpeeds()
 	noiseByCPU := z.monitor.getNoiseByCPU()
 	z.monitor.fillAverages(load)
@@ -131,7 +131,7 @@ func (m *loadMonitor) addReadingLocked(current loadReading) {
 		m.noiseByCPU, m.recentNoise, m.noisyTimes = map[int]float64{}, map[int]float64{}, map[int]time.Time{}
 		return
 	}
-	layout, elapsed := m.zones.layout.Load(), current.time.Sub(previous.time)
+	layout, elapsed := m.zones.getMeasuredLayout(), current.time.Sub(previous.time)
 	if elapsed <= 0 {
 		return
 	}

@@ -227,7 +227,7 @@ func (z *Zones) applyLayout(current, next cpuLayout) (err error) {
 			err = cmp.Or(err, slot.group.setAffinity(cpus))
 		}
 	}
-	if isExchange {
+	if isExchange && !z.isExtended.Load() {
 		err = errors.Join(err, z.moveCommodityZone(current.commodity, next.commodity))
 	}
 	return errors.Join(err, z.agent.applyAffinity())

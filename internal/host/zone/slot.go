@@ -42,6 +42,7 @@ func (z *Zones) Reserve(cpuCount int, memoryBytes uint64) (*Slot, error) {
 	}
 	err = slot.createCgroup()
 	z.pinMu.RUnlock()
+	z.updateExtension()
 	if err != nil {
 		slot.Release()
 		return nil, fmt.Errorf("create the cgroup of a slot on host %s: %w", z.config.Name, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -113,7 +114,7 @@ func (t *throttle) beginPeriod() (running time.Duration, ok bool) {
 	t.updateLocked()
 	t.isRunning = len(t.leases) > 0
 	z := t.batch.zones
-	if z.hasQuota || t.applied.cpus == noLimits.cpus {
+	if z.hasQuota || t.batch.isForeign || t.applied.cpus == noLimits.cpus {
 		return dutyPeriod, t.isRunning
 	}
 	signalProcesses(t.batch.group.listProcesses(), unix.SIGCONT)
@@ -152,6 +153,8 @@ func (t *throttle) updateLocked() {
 func (t *throttle) limitCPU(cpus float64) error {
 	group := &t.batch.group
 	switch {
+	case t.batch.isForeign:
+		return t.batch.limitForeignCPU(cpus)
 	case !t.batch.zones.hasQuota:
 		signalProcesses(group.listProcesses(), unix.SIGCONT) // The next period applies the limit.
 		return nil
@@ -162,6 +165,9 @@ func (t *throttle) limitCPU(cpus float64) error {
 }
 
 func (t *throttle) limitIO(bytesPerSecond float64) error {
+	if t.batch.isForeign {
+		return t.batch.limitForeignIO(bytesPerSecond)
+	}
 	if bytesPerSecond > math.MaxUint32*bytesPerOperation {
 		t.directoryLimiter.SetLimit(rate.Inf)
 		bytesPerSecond = 0
@@ -188,14 +194,29 @@ func (z *Zones) getCommodityShare() float64 {
 	const maxThrottledShare = 0.99
 	share := 1.0
 	for _, batch := range z.listNeighbors() {
-		batch.throttle.mu.Lock()
-		applied := batch.throttle.applied
-		batch.throttle.mu.Unlock()
-		if applied != noLimits {
+		if applied := batch.throttle.getApplied(); applied != noLimits {
 			share = min(share, maxThrottledShare, applied.cpus/float64(len(z.home.commodity)), applied.bytesPerSecond/nominalDiskBytesPerSecond)
 		}
 	}
 	return share
+}
+
+// listThrottledJobs returns the IDs of the batch jobs that are throttled, sorted.
+func (z *Zones) listThrottledJobs() (ids []string) {
+	groups, _ := z.listBatchGroups()
+	for _, batch := range groups {
+		if batch.throttle.getApplied() != noLimits {
+			ids = append(ids, batch.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (t *throttle) getApplied() limits {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.applied
 }
 
 // AdmitIO charges the group with byteCount bytes that the agent reads or writes for it, which no cgroup

@@ -7,7 +7,7 @@
 //     Config.ReservedMemoryBytes bytes, and no entry of the reserved CPU list belongs to two.
 //   - Every cgroup is recorded in the state directory before it is created.
 //
-// Lock order: Zones.pinMu or Zones.memoryMu; loadMonitor.mu, partition.mu or throttle.mu; agentThreads.mu; Zones.mu.
+// Lock order: Zones.extensionMu; Zones.pinMu or Zones.memoryMu; loadMonitor.mu, partition.mu or throttle.mu; agentThreads.mu; Zones.mu.
 package zone
 
 import (
@@ -42,9 +42,11 @@ type Config struct {
 	// StagingMemoryBytes is what the agent holds of checkpoints. The commodity zone does not get it.
 	StagingMemoryBytes uint64
 	// SharedCPUs means that ranks, of this host or of another on the machine, share cores.
-	SharedCPUs     bool
-	StateDirectory string
-	Logger         *slog.Logger
+	SharedCPUs bool
+	// NeighborCgroups are those of other schedulers that a throttle may limit, by their paths as in /proc/PID/cgroup.
+	NeighborCgroups []string
+	StateDirectory  string
+	Logger          *slog.Logger
 }
 
 // Zones is the two zones of one host. It is safe for concurrent use.
@@ -57,8 +59,14 @@ type Zones struct {
 	cgroups   *cgroupTree
 	partition partition
 	// external is the processes of other schedulers.
-	external  *BatchGroup
-	isolation []*gangpb.Isolation
+	external *BatchGroup
+	// neighborCgroups are those of Config.NeighborCgroups, and originals their limits from before a throttle.
+	neighborCgroups []*BatchGroup
+	originals       originalLimits
+	// isExtended is set while batch jobs have all CPUs. It changes with extensionMu held, and pinMu held exclusively.
+	isExtended  atomic.Bool
+	extensionMu sync.Mutex
+	isolation   []*gangpb.Isolation
 	// The results of probeIsolation. The last two are empty without their mechanism.
 	hasQuota       bool
 	limitedDisks   []string
@@ -118,6 +126,10 @@ func openZones(config Config, hierarchies []hierarchy, machine topology, resctrl
 		slots: map[*Slot]struct{}{}, batchGroups: map[*BatchGroup]struct{}{}, leftTimes: map[int]time.Time{},
 	}
 	z.layout.Store(&layout)
+	z.originals.settings = map[string][]savedSetting{}
+	if err := z.openNeighborCgroups(hierarchies); err != nil {
+		return nil, fmt.Errorf("open zones of host %s: %w", config.Name, err)
+	}
 	if z.cgroups, err = createCgroupTree(config, layout, hierarchies); err != nil {
 		return nil, fmt.Errorf("open zones of host %s: %w", config.Name, err)
 	}
@@ -149,6 +161,7 @@ func (z *Zones) startTask(interval time.Duration, task func()) {
 }
 
 func (z *Zones) maintainLayout() {
+	z.updateExtension()
 	z.restoreLayout(z.monitor.hasBeenQuiet)
 	z.updateWeights(time.Now(), z.monitor.hasCompetition)
 	z.pinMu.RLock()
@@ -163,8 +176,8 @@ func (z *Zones) Close() {
 	z.tasks.Wait()
 	for _, batch := range z.listNeighbors() {
 		batch.close()
+		batch.group.cpuCounter.close()
 	}
-	z.external.group.cpuCounter.close()
 	if err := z.partition.dissolve(); err != nil {
 		z.config.Logger.Warn("cannot dissolve the partition of the reserved CPUs", "error", err)
 	}
@@ -185,6 +198,9 @@ func (z *Zones) ListCPUs() []int {
 	}
 	return slices.Concat(z.home.reserved, subtractSet(z.config.CPUs, z.home.reserved))
 }
+
+// GetCommodityBytes returns the memory of the commodity zone.
+func (z *Zones) GetCommodityBytes() uint64 { return z.cgroups.commodityBytes }
 
 // ListIsolation returns each mechanism and whether it is in force. Callers must not modify it.
 func (z *Zones) ListIsolation() []*gangpb.Isolation { return z.isolation }

@@ -1,0 +1,40 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+)
+
+func newBatchCluster() *Cluster {
+	return NewCluster([]Host{
+		{Name: "ranks", Capacity: Resources{CPUs: 6}, Used: Resources{CPUs: 1}, CommodityCPUCount: 2, CommodityMemoryBytes: 100},
+		{Name: "spare", Capacity: Resources{CPUs: 2}, CommodityCPUCount: 2, CommodityMemoryBytes: 100},
+	})
+}
+
+func TestAdmitBatchJobs(t *testing.T) {
+	newJob := func(owner string, cpuCount uint32, memoryBytes uint64) QueuedBatchJob {
+		return QueuedBatchJob{Owner: owner, Request: BatchRequest{Usage: NewBatchUsage(cpuCount, memoryBytes)}}
+	}
+	urgent := newJob("a", 4, 0)
+	urgent.Priority = 1
+	for name, testCase := range map[string]struct {
+		jobs     []QueuedBatchJob
+		expected []string
+	}{
+		"ReservedCPUsWithoutRanksGoFirst": {slices.Repeat([]QueuedBatchJob{newJob("a", 1, 0)}, 7), []string{"spare", "spare", "spare", "spare", "ranks", "ranks", ""}},
+		"UndeclaredJobsShareCPUs":         {slices.Repeat([]QueuedBatchJob{newJob("a", 0, 0)}, 7), []string{"spare", "spare", "spare", "spare", "ranks", "ranks", "spare"}},
+		"MemoryIsNotOvercommitted":        {slices.Repeat([]QueuedBatchJob{newJob("a", 0, 60)}, 3), []string{"spare", "ranks", ""}},
+		"OwnersTakeTurns": {
+			[]QueuedBatchJob{newJob("a", 2, 0), newJob("a", 2, 0), newJob("a", 2, 0), newJob("b", 2, 0), newJob("b", 2, 0), newJob("busy", 2, 0)},
+			[]string{"spare", "ranks", "", "spare", "", ""},
+		},
+		"PriorityGoesFirst":      {[]QueuedBatchJob{newJob("b", 4, 0), urgent}, []string{"", "spare"}},
+		"LargeJobHoldsAHost":     {[]QueuedBatchJob{newJob("a", 1, 0), newJob("a", 4, 0), newJob("a", 2, 0), newJob("a", 1, 0)}, []string{"spare", "", "ranks", ""}},
+		"JobThatNeedsRanksToEnd": {[]QueuedBatchJob{newJob("a", 8, 0), newJob("a", 4, 0), newJob("a", 2, 0)}, []string{"", "spare", "ranks"}},
+	} {
+		if hosts := newBatchCluster().AdmitBatchJobs(testCase.jobs, map[string]int64{"busy": 10}); !slices.Equal(hosts, testCase.expected) {
+			t.Errorf("%s: the hosts are %q, expected %q", name, hosts, testCase.expected)
+		}
+	}
+}
