@@ -49,7 +49,7 @@ func (c *Client) FollowSavedLogs(ctx context.Context, idOrName string, options L
 	follower := &logFollower{client: c, printer: joblog.NewPrinter(joblog.PrinterConfig(options)), heldStreams: heldStreams}
 	defer follower.discardBuffer()
 	job, err := c.followIncarnations(ctx, idOrName, follower.followIncarnation, func(job *gangpb.Job, done <-chan struct{}) {
-		if job.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_MPI && !hasFinalState(job) {
+		if !hasFinalState(job) {
 			select {
 			case <-done:
 			case <-time.After(drainTimeout):
@@ -96,7 +96,7 @@ func (f *logFollower) discardBuffer() {
 // host may not have started the incarnation yet.
 func (f *logFollower) followIncarnation(ctx context.Context, job *gangpb.Job) error {
 	request := &gangpb.ReadLogsRequest{JobId: job.GetId(), Follow: true}
-	if job.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_MPI {
+	if job.GetSpec().RestartsAfterFault() {
 		request.HeldStreams = f.heldStreams
 	}
 	for retry := (backoff{}); ; {
@@ -133,7 +133,7 @@ func (c *Client) readLogs(ctx context.Context, idOrName string, printer *joblog.
 			printer.Rewind()
 			return c.receiveLog(ctx, address, &gangpb.ReadLogsRequest{JobId: job.GetId()}, joblog.NewCommitBuffer(nil, printer.Print).Add)
 		}
-		if address := getLiveAddress(job); address != nil && !hasFinalState(job) {
+		if address := getLiveAddress(job); address != nil && (!job.GetState().IsFinal() || job.GetCheckpoint().GetLogs() == nil) {
 			if err = read(address); !isHostError(err) {
 				return err
 			}
@@ -146,7 +146,7 @@ func (c *Client) readLogs(ctx context.Context, idOrName string, printer *joblog.
 			return c.readFromAnyHolder(job, saved, read)
 		}
 		switch {
-		case job.GetSpec().GetKind() != gangpb.JobKind_JOB_KIND_BATCH || !job.GetState().IsFinal() || len(job.GetRanks()) == 0:
+		case !job.GetSpec().IsBatch() || !job.GetState().IsFinal() || len(job.GetRanks()) == 0:
 			return nil
 		case err != nil:
 			// An unsaved batch log has one copy, so there is no other host to wait for.

@@ -42,21 +42,25 @@ type sharingChecker struct {
 
 // getSharingChecker lets the members of an ensemble use one checker.
 func (c *Client) getSharingChecker(ctx context.Context, spec *gangpb.JobSpec) (*sharingChecker, error) {
-	if checker := c.sharingChecker.Load(); checker != nil && checker.host == spec.GetHost() && time.Now().Before(checker.expiry) && spec.GetEnsemble() != nil {
+	pinnedHost := ""
+	if spec.IsPinned() {
+		pinnedHost = spec.GetHost()
+	}
+	if checker := c.sharingChecker.Load(); checker != nil && checker.host == pinnedHost && time.Now().Before(checker.expiry) && spec.GetEnsemble() != nil {
 		return checker, nil
 	}
 	response, err := c.ListHosts(ctx, &emptypb.Empty{})
 	if err != nil {
 		return nil, err
 	}
-	checker := &sharingChecker{client: c, host: spec.GetHost(), expiry: time.Now().Add(sharingCheckerLifetime), results: map[string]*gangpb.CheckSharedDirectoryResponse{}}
+	checker := &sharingChecker{client: c, host: pinnedHost, expiry: time.Now().Add(sharingCheckerLifetime), results: map[string]*gangpb.CheckSharedDirectoryResponse{}}
 	for _, name := range response.GetSharedPaths() {
 		if realPath, err := getRealPath(name); err == nil {
 			checker.sharedPaths = append(checker.sharedPaths, realPath)
 		}
 	}
 	for _, host := range response.GetHosts() {
-		if host.GetState() != gangpb.HostState_HOST_STATE_DOWN && host.GetState() != gangpb.HostState_HOST_STATE_SUSPECTED && (spec.GetHost() == "" || spec.GetHost() == host.GetDescription().GetName()) {
+		if host.GetState() != gangpb.HostState_HOST_STATE_DOWN && host.GetState() != gangpb.HostState_HOST_STATE_SUSPECTED && (pinnedHost == "" || pinnedHost == host.GetDescription().GetName()) {
 			checker.addresses = append(checker.addresses, host.GetDescription().GetAddress())
 		}
 	}

@@ -23,7 +23,7 @@ func (c *Client) GetStacks(ctx context.Context, idOrName string, rank *uint32) (
 	switch {
 	case err != nil:
 		return nil, err
-	case job.GetState() != gangpb.JobState_JOB_STATE_RUNNING || job.GetSpec().GetKind() != gangpb.JobKind_JOB_KIND_MPI:
+	case job.GetState() != gangpb.JobState_JOB_STATE_RUNNING:
 		return nil, status.Errorf(codes.FailedPrecondition, "job %s is not a running MPI job: its state is %s", job.GetId(), job.GetState().FormatName())
 	case rank != nil && int(*rank) >= job.GetSpec().CountRanks():
 		return nil, status.Errorf(codes.InvalidArgument, "rank is %d, expected 0 to %d", *rank, job.GetSpec().CountRanks()-1)

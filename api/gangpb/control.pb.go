@@ -510,7 +510,7 @@ func (x *StoredJobs) GetJobIds() []string {
 type HostDirective struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Unchanged bool                   `protobuf:"varint,1,opt,name=unchanged" json:"unchanged,omitempty"`
-	// The MPI jobs that the host coordinates and the batch jobs that it runs, with their addresses.
+	// The jobs that the host coordinates, with their addresses.
 	Jobs []*Job `protobuf:"bytes,2,rep,name=jobs" json:"jobs,omitempty"`
 	// The incarnations that have ranks, a migration destination or a coordinator on the host.
 	Incarnations []*JobIncarnation `protobuf:"bytes,3,rep,name=incarnations" json:"incarnations,omitempty"`
@@ -2057,58 +2057,6 @@ func (x *MigrateRequest) GetMaxDestinationCount() uint32 {
 	return 0
 }
 
-type SignalRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
-	Signal        int32                  `protobuf:"varint,2,opt,name=signal" json:"signal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SignalRequest) Reset() {
-	*x = SignalRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SignalRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SignalRequest) ProtoMessage() {}
-
-func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
-func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *SignalRequest) GetJob() *JobIncarnation {
-	if x != nil {
-		return x.Job
-	}
-	return nil
-}
-
-func (x *SignalRequest) GetSignal() int32 {
-	if x != nil {
-		return x.Signal
-	}
-	return 0
-}
-
 type CopyImageRequest struct {
 	state      protoimpl.MessageState  `protogen:"open.v1"`
 	JobId      string                  `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
@@ -2127,7 +2075,7 @@ type CopyImageRequest struct {
 
 func (x *CopyImageRequest) Reset() {
 	*x = CopyImageRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[28]
+	mi := &file_api_gangpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2087,7 @@ func (x *CopyImageRequest) String() string {
 func (*CopyImageRequest) ProtoMessage() {}
 
 func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[28]
+	mi := &file_api_gangpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2100,7 @@ func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyImageRequest.ProtoReflect.Descriptor instead.
 func (*CopyImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{28}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CopyImageRequest) GetJobId() string {
@@ -2218,7 +2166,7 @@ type OverlayInputRequest struct {
 
 func (x *OverlayInputRequest) Reset() {
 	*x = OverlayInputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[29]
+	mi := &file_api_gangpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2178,7 @@ func (x *OverlayInputRequest) String() string {
 func (*OverlayInputRequest) ProtoMessage() {}
 
 func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[29]
+	mi := &file_api_gangpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2191,7 @@ func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlayInputRequest.ProtoReflect.Descriptor instead.
 func (*OverlayInputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{29}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OverlayInputRequest) GetJob() *Job {
@@ -2289,7 +2237,7 @@ type DeliverOutputRequest struct {
 
 func (x *DeliverOutputRequest) Reset() {
 	*x = DeliverOutputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	mi := &file_api_gangpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2249,7 @@ func (x *DeliverOutputRequest) String() string {
 func (*DeliverOutputRequest) ProtoMessage() {}
 
 func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	mi := &file_api_gangpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2262,7 @@ func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputRequest.ProtoReflect.Descriptor instead.
 func (*DeliverOutputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{30}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeliverOutputRequest) GetJob() *Job {
@@ -2361,7 +2309,7 @@ type DeliverOutputResponse struct {
 
 func (x *DeliverOutputResponse) Reset() {
 	*x = DeliverOutputResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[31]
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2321,7 @@ func (x *DeliverOutputResponse) String() string {
 func (*DeliverOutputResponse) ProtoMessage() {}
 
 func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[31]
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2334,7 @@ func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputResponse.ProtoReflect.Descriptor instead.
 func (*DeliverOutputResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{31}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeliverOutputResponse) GetFileCount() uint64 {
@@ -2616,10 +2564,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x14\n" +
 	"\x05ranks\x18\x02 \x03(\rR\x05ranks\x12 \n" +
 	"\vdestination\x18\x03 \x01(\tR\vdestination\x122\n" +
-	"\x15max_destination_count\x18\x04 \x01(\rR\x13maxDestinationCount\"R\n" +
-	"\rSignalRequest\x12)\n" +
-	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x16\n" +
-	"\x06signal\x18\x02 \x01(\x05R\x06signal\"\xa8\x03\n" +
+	"\x15max_destination_count\x18\x04 \x01(\rR\x13maxDestinationCount\"\xa8\x03\n" +
 	"\x10CopyImageRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
 	"\n" +
@@ -2676,15 +2621,14 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x12ReportRecordCopies\x12\x15.gang.v1.RecordCopies\x1a\x16.google.protobuf.Empty\x12@\n" +
 	"\n" +
 	"CallForJob\x12\x1a.gang.v1.CallForJobRequest\x1a\x16.gang.v1.JobCallResult\x12<\n" +
-	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\xc8\x04\n" +
+	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\x8e\x04\n" +
 	"\x05Agent\x125\n" +
 	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12>\n" +
 	"\tProbeHost\x12\x19.gang.v1.ProbeHostRequest\x1a\x16.google.protobuf.Empty\x12D\n" +
 	"\vMeasureLink\x12\x1b.gang.v1.MeasureLinkRequest\x1a\x18.gang.v1.LinkMeasurement\x12@\n" +
 	"\n" +
 	"Checkpoint\x12\x1a.gang.v1.CheckpointRequest\x1a\x16.google.protobuf.Empty\x12:\n" +
-	"\aMigrate\x12\x17.gang.v1.MigrateRequest\x1a\x16.google.protobuf.Empty\x128\n" +
-	"\x06Signal\x12\x16.gang.v1.SignalRequest\x1a\x16.google.protobuf.Empty\x127\n" +
+	"\aMigrate\x12\x17.gang.v1.MigrateRequest\x1a\x16.google.protobuf.Empty\x127\n" +
 	"\tCopyImage\x12\x19.gang.v1.CopyImageRequest\x1a\x0f.gang.v1.Holder\x12A\n" +
 	"\fOverlayInput\x12\x1c.gang.v1.OverlayInputRequest\x1a\x13.gang.v1.Checkpoint\x12N\n" +
 	"\rDeliverOutput\x12\x1d.gang.v1.DeliverOutputRequest\x1a\x1e.gang.v1.DeliverOutputResponseB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
@@ -2702,7 +2646,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -2732,167 +2676,163 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*ProbeHostRequest)(nil),         // 25: gang.v1.ProbeHostRequest
 	(*CheckpointRequest)(nil),        // 26: gang.v1.CheckpointRequest
 	(*MigrateRequest)(nil),           // 27: gang.v1.MigrateRequest
-	(*SignalRequest)(nil),            // 28: gang.v1.SignalRequest
-	(*CopyImageRequest)(nil),         // 29: gang.v1.CopyImageRequest
-	(*OverlayInputRequest)(nil),      // 30: gang.v1.OverlayInputRequest
-	(*DeliverOutputRequest)(nil),     // 31: gang.v1.DeliverOutputRequest
-	(*DeliverOutputResponse)(nil),    // 32: gang.v1.DeliverOutputResponse
-	nil,                              // 33: gang.v1.HostReport.ProgressEntry
-	nil,                              // 34: gang.v1.HostReport.RecordVersionsEntry
-	nil,                              // 35: gang.v1.HostReport.FailedRecordVersionsEntry
-	nil,                              // 36: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 37: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 38: gang.v1.ReserveMigrationResponse.AddressesEntry
-	nil,                              // 39: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 40: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 41: gang.v1.HostLoad
-	(*HostHealth)(nil),               // 42: gang.v1.HostHealth
-	(*Job)(nil),                      // 43: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 44: google.protobuf.Duration
-	(*Revocation)(nil),               // 45: gang.v1.Revocation
-	(*HealthDirective)(nil),          // 46: gang.v1.HealthDirective
-	(*Generation)(nil),               // 47: gang.v1.Generation
-	(*Checkpoint)(nil),               // 48: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 49: gang.v1.JobResult
-	(*Migration)(nil),                // 50: gang.v1.Migration
-	(*Cause)(nil),                    // 51: gang.v1.Cause
-	(*JobCall)(nil),                  // 52: gang.v1.JobCall
-	(*HostAddress)(nil),              // 53: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 54: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 55: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 56: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 57: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 58: google.protobuf.Empty
-	(*MeasureLinkRequest)(nil),       // 59: gang.v1.MeasureLinkRequest
-	(*JobCallResult)(nil),            // 60: gang.v1.JobCallResult
-	(*LinkMeasurement)(nil),          // 61: gang.v1.LinkMeasurement
-	(*Holder)(nil),                   // 62: gang.v1.Holder
+	(*CopyImageRequest)(nil),         // 28: gang.v1.CopyImageRequest
+	(*OverlayInputRequest)(nil),      // 29: gang.v1.OverlayInputRequest
+	(*DeliverOutputRequest)(nil),     // 30: gang.v1.DeliverOutputRequest
+	(*DeliverOutputResponse)(nil),    // 31: gang.v1.DeliverOutputResponse
+	nil,                              // 32: gang.v1.HostReport.ProgressEntry
+	nil,                              // 33: gang.v1.HostReport.RecordVersionsEntry
+	nil,                              // 34: gang.v1.HostReport.FailedRecordVersionsEntry
+	nil,                              // 35: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 36: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 37: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 38: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 39: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 40: gang.v1.HostLoad
+	(*HostHealth)(nil),               // 41: gang.v1.HostHealth
+	(*Job)(nil),                      // 42: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 43: google.protobuf.Duration
+	(*Revocation)(nil),               // 44: gang.v1.Revocation
+	(*HealthDirective)(nil),          // 45: gang.v1.HealthDirective
+	(*Generation)(nil),               // 46: gang.v1.Generation
+	(*Checkpoint)(nil),               // 47: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 48: gang.v1.JobResult
+	(*Migration)(nil),                // 49: gang.v1.Migration
+	(*Cause)(nil),                    // 50: gang.v1.Cause
+	(*JobCall)(nil),                  // 51: gang.v1.JobCall
+	(*HostAddress)(nil),              // 52: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 53: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 54: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 55: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 56: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 57: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 58: gang.v1.MeasureLinkRequest
+	(*JobCallResult)(nil),            // 59: gang.v1.JobCallResult
+	(*LinkMeasurement)(nil),          // 60: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 61: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	40, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	41, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	39, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	40, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	6,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	33, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	32, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
-	34, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
-	35, // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
-	42, // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
-	36, // 8: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	43, // 9: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	33, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
+	34, // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
+	41, // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
+	35, // 8: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	42, // 9: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
 	4,  // 10: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
-	43, // 11: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	42, // 11: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
 	1,  // 12: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
 	8,  // 13: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,  // 14: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	44, // 15: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	43, // 15: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
 	1,  // 16: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	45, // 17: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	44, // 18: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	44, // 17: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	43, // 18: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
 	10, // 19: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	46, // 20: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
-	47, // 21: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	45, // 20: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
+	46, // 21: gang.v1.Retention.floor:type_name -> gang.v1.Generation
 	9,  // 22: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	47, // 23: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	47, // 24: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	47, // 25: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	46, // 23: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	46, // 24: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	46, // 25: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
 	1,  // 26: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
 	12, // 27: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	44, // 28: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	44, // 29: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	44, // 30: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	43, // 28: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	43, // 29: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	43, // 30: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
 	13, // 31: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	44, // 32: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	44, // 33: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	44, // 34: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	43, // 32: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	43, // 33: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	43, // 34: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
 	1,  // 35: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	44, // 36: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	44, // 37: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	44, // 38: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	37, // 39: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	43, // 36: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	43, // 37: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	43, // 38: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	36, // 39: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
 	1,  // 40: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	48, // 41: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	47, // 41: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
 	0,  // 42: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	49, // 43: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	48, // 43: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
 	1,  // 44: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	50, // 45: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	50, // 46: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	38, // 47: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	49, // 45: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	49, // 46: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	37, // 47: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
 	1,  // 48: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
 	1,  // 49: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	51, // 50: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	50, // 50: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
 	1,  // 51: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
-	52, // 52: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
+	51, // 52: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
 	1,  // 53: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	49, // 54: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	47, // 55: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	53, // 56: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	48, // 54: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	46, // 55: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	52, // 56: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
 	1,  // 57: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
 	0,  // 58: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
 	1,  // 59: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 60: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	47, // 61: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	54, // 62: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	39, // 63: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	47, // 64: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	43, // 65: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	43, // 66: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	47, // 67: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	15, // 68: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	43, // 69: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	43, // 70: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	55, // 71: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	53, // 72: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	53, // 73: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	53, // 74: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 75: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11, // 76: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14, // 77: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	16, // 78: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	17, // 79: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	19, // 80: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	20, // 81: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	22, // 82: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	23, // 83: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	56, // 84: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,  // 85: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	21, // 86: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
-	57, // 87: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	58, // 88: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	25, // 89: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	59, // 90: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
-	26, // 91: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	27, // 92: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	28, // 93: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	29, // 94: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	30, // 95: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	31, // 96: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	7,  // 97: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	58, // 98: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	15, // 99: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	58, // 100: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	18, // 101: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	58, // 102: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	58, // 103: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	58, // 104: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	58, // 105: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,  // 106: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	58, // 107: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	60, // 108: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
-	58, // 109: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	24, // 110: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	58, // 111: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	61, // 112: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
-	58, // 113: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	58, // 114: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	58, // 115: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	62, // 116: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	48, // 117: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	32, // 118: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	97, // [97:119] is the sub-list for method output_type
-	75, // [75:97] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	46, // 60: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	53, // 61: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	38, // 62: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	46, // 63: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	42, // 64: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	42, // 65: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	46, // 66: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	15, // 67: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	42, // 68: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	42, // 69: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	54, // 70: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	52, // 71: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	52, // 72: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	52, // 73: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 74: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11, // 75: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14, // 76: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	16, // 77: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	17, // 78: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	19, // 79: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	20, // 80: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	22, // 81: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	23, // 82: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	55, // 83: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,  // 84: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	21, // 85: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
+	56, // 86: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	57, // 87: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	25, // 88: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	58, // 89: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	26, // 90: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	27, // 91: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	28, // 92: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	29, // 93: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	30, // 94: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	7,  // 95: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	57, // 96: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	15, // 97: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	57, // 98: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	18, // 99: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	57, // 100: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	57, // 101: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	57, // 102: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	57, // 103: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,  // 104: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	57, // 105: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	59, // 106: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
+	57, // 107: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	24, // 108: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	57, // 109: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	60, // 110: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	57, // 111: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	57, // 112: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	61, // 113: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	47, // 114: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	31, // 115: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	95, // [95:116] is the sub-list for method output_type
+	74, // [74:95] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -2913,7 +2853,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

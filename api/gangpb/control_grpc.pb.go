@@ -61,7 +61,7 @@ type ControlClient interface {
 	FinishMigration(ctx context.Context, in *FinishMigrationRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// RequestRestart ends an incarnation. The leader starts the next from the newest checkpoint.
 	RequestRestart(ctx context.Context, in *RequestRestartRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// EndJob ends a job without a new checkpoint: a batch job, or an MPI job that cannot save.
+	// EndJob ends a job without a new checkpoint, because it cannot save one.
 	EndJob(ctx context.Context, in *EndJobRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ReportDamagedCopy removes a holder whose copy failed verification, so that it is repaired.
 	ReportDamagedCopy(ctx context.Context, in *ReportDamagedCopyRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -241,7 +241,7 @@ type ControlServer interface {
 	FinishMigration(context.Context, *FinishMigrationRequest) (*emptypb.Empty, error)
 	// RequestRestart ends an incarnation. The leader starts the next from the newest checkpoint.
 	RequestRestart(context.Context, *RequestRestartRequest) (*emptypb.Empty, error)
-	// EndJob ends a job without a new checkpoint: a batch job, or an MPI job that cannot save.
+	// EndJob ends a job without a new checkpoint, because it cannot save one.
 	EndJob(context.Context, *EndJobRequest) (*emptypb.Empty, error)
 	// ReportDamagedCopy removes a holder whose copy failed verification, so that it is repaired.
 	ReportDamagedCopy(context.Context, *ReportDamagedCopyRequest) (*emptypb.Empty, error)
@@ -618,7 +618,6 @@ const (
 	Agent_MeasureLink_FullMethodName   = "/gang.v1.Agent/MeasureLink"
 	Agent_Checkpoint_FullMethodName    = "/gang.v1.Agent/Checkpoint"
 	Agent_Migrate_FullMethodName       = "/gang.v1.Agent/Migrate"
-	Agent_Signal_FullMethodName        = "/gang.v1.Agent/Signal"
 	Agent_CopyImage_FullMethodName     = "/gang.v1.Agent/CopyImage"
 	Agent_OverlayInput_FullMethodName  = "/gang.v1.Agent/OverlayInput"
 	Agent_DeliverOutput_FullMethodName = "/gang.v1.Agent/DeliverOutput"
@@ -640,8 +639,6 @@ type AgentClient interface {
 	Checkpoint(ctx context.Context, in *CheckpointRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Migrate returns when the ranks run on their destination.
 	Migrate(ctx context.Context, in *MigrateRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// Signal is for batch jobs. An MPI job gets its signals through Job.signals.
-	Signal(ctx context.Context, in *SignalRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CopyImage fetches, syncs and pins a copy of a saved image on the called host.
 	// DATA_LOSS means that neither that host nor any source has an intact copy of some block.
 	CopyImage(ctx context.Context, in *CopyImageRequest, opts ...grpc.CallOption) (*Holder, error)
@@ -710,16 +707,6 @@ func (c *agentClient) Migrate(ctx context.Context, in *MigrateRequest, opts ...g
 	return out, nil
 }
 
-func (c *agentClient) Signal(ctx context.Context, in *SignalRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, Agent_Signal_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *agentClient) CopyImage(ctx context.Context, in *CopyImageRequest, opts ...grpc.CallOption) (*Holder, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Holder)
@@ -766,8 +753,6 @@ type AgentServer interface {
 	Checkpoint(context.Context, *CheckpointRequest) (*emptypb.Empty, error)
 	// Migrate returns when the ranks run on their destination.
 	Migrate(context.Context, *MigrateRequest) (*emptypb.Empty, error)
-	// Signal is for batch jobs. An MPI job gets its signals through Job.signals.
-	Signal(context.Context, *SignalRequest) (*emptypb.Empty, error)
 	// CopyImage fetches, syncs and pins a copy of a saved image on the called host.
 	// DATA_LOSS means that neither that host nor any source has an intact copy of some block.
 	CopyImage(context.Context, *CopyImageRequest) (*Holder, error)
@@ -800,9 +785,6 @@ func (UnimplementedAgentServer) Checkpoint(context.Context, *CheckpointRequest) 
 }
 func (UnimplementedAgentServer) Migrate(context.Context, *MigrateRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Migrate not implemented")
-}
-func (UnimplementedAgentServer) Signal(context.Context, *SignalRequest) (*emptypb.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Signal not implemented")
 }
 func (UnimplementedAgentServer) CopyImage(context.Context, *CopyImageRequest) (*Holder, error) {
 	return nil, status.Error(codes.Unimplemented, "method CopyImage not implemented")
@@ -924,24 +906,6 @@ func _Agent_Migrate_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Agent_Signal_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SignalRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AgentServer).Signal(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Agent_Signal_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AgentServer).Signal(ctx, req.(*SignalRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Agent_CopyImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CopyImageRequest)
 	if err := dec(in); err != nil {
@@ -1022,10 +986,6 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Migrate",
 			Handler:    _Agent_Migrate_Handler,
-		},
-		{
-			MethodName: "Signal",
-			Handler:    _Agent_Signal_Handler,
 		},
 		{
 			MethodName: "CopyImage",

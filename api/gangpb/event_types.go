@@ -30,6 +30,7 @@ const (
 
 	EventStragglerDetected  = "straggler_detected"
 	EventStragglerEnded     = "straggler_ended"
+	EventNeighborMoved      = "neighbor_moved"
 	EventRankRepinned       = "rank_repinned"
 	EventZoneThrottled      = "zone_throttled"
 	EventMitigationAssessed = "mitigation_assessed"

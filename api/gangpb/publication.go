@@ -9,7 +9,7 @@ const MaxPublicationBlockTime = 30 * time.Second
 // MayPublish reports whether files of the job are written after each commit: its published paths, and all once it has connected to the outside.
 func (x *Job) MayPublish() bool {
 	spec := x.GetSpec()
-	return spec.GetKind() == JobKind_JOB_KIND_MPI && (len(spec.GetOutputIdentities()) > 0 || spec.GetIsPublishedByClient()) &&
+	return (len(spec.GetOutputIdentities()) > 0 || spec.GetIsPublishedByClient()) &&
 		len(spec.GetPublishedPaths())+len(spec.GetPublishedLogs())+len(x.ListOutboundDestinations()) > 0
 }
 

@@ -47,6 +47,9 @@ func (x *JobSpec) ListVMRanks(indexes ...uint32) (ranks []uint32) {
 
 // FormatVM names a VM by its ranks, as in "rank 3" or "ranks 4-7".
 func (x *JobSpec) FormatVM(index uint32) string {
+	if x.IsBatch() {
+		return x.FormatRank(0)
+	}
 	ranks := x.ListVMRanks(index)
 	if len(ranks) == 1 {
 		return fmt.Sprintf("rank %d", ranks[0])

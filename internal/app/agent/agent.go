@@ -1,4 +1,4 @@
-// Package agent wires one host together: its zones, store, network, ranks, batch jobs and the
+// Package agent wires one host together: its zones, store, network, ranks and the
 // coordinators that the leader assigns to it.
 package agent
 
@@ -24,7 +24,6 @@ import (
 	"github.com/gang-cluster/gang/internal/base/pki"
 	"github.com/gang-cluster/gang/internal/base/transport"
 	"github.com/gang-cluster/gang/internal/control/witness"
-	"github.com/gang-cluster/gang/internal/host/batch"
 	"github.com/gang-cluster/gang/internal/host/health"
 	"github.com/gang-cluster/gang/internal/host/rank"
 	"github.com/gang-cluster/gang/internal/host/worker"
@@ -33,6 +32,7 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
+	"github.com/gang-cluster/gang/internal/storage/joblog"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
@@ -60,7 +60,6 @@ type agent struct {
 	store            *store.Store
 	pacer            *pacing.Pacer
 	worker           *worker.Host
-	batch            *batch.Runner
 	coordinators     *coordinators
 	events           *eventPublisher
 	retention        *retentionQueue
@@ -85,7 +84,7 @@ func Run(stopCtx context.Context, config Config) error {
 	if config.OnReady != nil {
 		a.reportReady = sync.OnceFunc(config.OnReady)
 	}
-	for _, open := range []func() error{a.prepareDirectory, a.openHealthMonitor, a.openNetwork, a.selectAdvertiseHost, a.openPeerConnections, a.openZones, a.openStore, a.openWorker, a.openBatchRunner, a.describeHost} {
+	for _, open := range []func() error{a.prepareDirectory, a.openHealthMonitor, a.openNetwork, a.selectAdvertiseHost, a.openPeerConnections, a.openZones, a.openStore, a.openWorker, a.openRetention, a.describeHost} {
 		if err := open(); err != nil {
 			a.close()
 			return err
@@ -119,6 +118,10 @@ func (a *agent) close() {
 
 func (a *agent) getPath(name string) string {
 	return filepath.Join(a.config.DataDirectory, name)
+}
+
+func (a *agent) getUnsavedLogs() joblog.Archive {
+	return joblog.Archive{Directory: a.getPath(batchDirectoryName)}
 }
 
 // prepareDirectory makes all paths canonical, and removes the scratch files of a predecessor.
@@ -196,16 +199,10 @@ func (a *agent) openStore() (err error) {
 	return nil
 }
 
-func (a *agent) openBatchRunner() error {
-	a.batch = batch.NewRunner(batch.Config{
-		HostName: a.config.Name, Directory: a.getPath(batchDirectoryName), ScratchDirectory: filepath.Join(a.getPath(scratchDirectoryName), batchDirectoryName),
-		Store: a.store, Zones: a.zones, HiddenPaths: a.config.HiddenPaths, GracePeriod: batchGracePeriod, WaitUntilMember: a.waitUntilMember,
-		OnStart: a.reportBatchStart, Commit: a.commitBatchOutput, OnEnd: a.reportBatchEnd, Logger: a.config.Logger,
-	})
-	a.onClose(a.batch.Close)
+func (a *agent) openRetention() error {
 	records := openRecordCopies(a.config.DataDirectory, a.config.Credentials.GetAuthorityFingerprint(), a.control, a.config.Logger)
 	a.diskReserveBytes = diskspace.GetReserve(a.config.DataDirectory)
-	a.retention = newRetentionQueue(a.store, a.batch, records, a.config.Logger)
+	a.retention = newRetentionQueue(a.store, a.getUnsavedLogs(), records, a.config.Logger)
 	return nil
 }
 
@@ -229,7 +226,7 @@ func (a *agent) openWorker() error {
 	}
 	a.worker = worker.NewHost(worker.Config{
 		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: cmp.Or[worker.Zones](a.config.Zones, a.zones),
-		WaitUntilMember: a.waitUntilMember, CallForJob: a.callForJob,
+		UnsavedLogs: a.getUnsavedLogs(), WaitUntilMember: a.waitUntilMember, CallForJob: a.callForJob,
 		OpenGroup: openGroup, ConnectWorker: a.connectWorker, Ping: a.ping, HiddenPaths: a.config.HiddenPaths, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 	})
 	a.onClose(a.worker.Close)

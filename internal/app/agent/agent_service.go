@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -65,13 +64,6 @@ func (s *agentService) Checkpoint(ctx context.Context, request *gangpb.Checkpoin
 
 func (s *agentService) Migrate(ctx context.Context, request *gangpb.MigrateRequest) (*emptypb.Empty, error) {
 	return s.runTask(ctx, request.Job, coordinator.Task{Migrate: request})
-}
-
-func (s *agentService) Signal(_ context.Context, request *gangpb.SignalRequest) (*emptypb.Empty, error) {
-	if s.batch.Signal(request.Job.GetJobId(), syscall.Signal(request.Signal)) {
-		return &emptypb.Empty{}, nil
-	}
-	return nil, status.Errorf(codes.Unavailable, "host %s does not run batch job %s", s.config.Name, request.Job.GetJobId())
 }
 
 func (s *agentService) runTask(ctx context.Context, target *gangpb.JobIncarnation, task coordinator.Task) (*emptypb.Empty, error) {

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -80,10 +81,11 @@ func (a *agent) buildHealthReport() *gangpb.HostHealth {
 	return report
 }
 
-func (a *agent) applyHealthDirective(directive *gangpb.HostDirective, batchJobCount int) {
+func (a *agent) applyHealthDirective(directive *gangpb.HostDirective) {
 	a.store.AvoidDisk(directive.Health.GetAvoidsDisk())
 	a.health.paths.Watch(a.ctx, directive.Health.GetWatchedPaths())
-	a.stop.hasJobs.Store(len(directive.Incarnations) > batchJobCount)
+	pinnedJobs := slices.DeleteFunc(slices.Clone(directive.Jobs), func(job *gangpb.Job) bool { return !job.Spec.IsPinned() })
+	a.stop.hasJobs.Store(len(directive.Incarnations) > len(pinnedJobs))
 	a.stop.isPermitted.Store(directive.Health.GetMayStop())
 }
 

@@ -118,15 +118,11 @@ func (s *jobDataService) ReadLogs(request *gangpb.ReadLogsRequest, stream grpc.S
 	if err != nil {
 		return err
 	}
-	if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH && job.Checkpoint.GetLogs() == nil {
-		readErr := s.batch.ReadLogs(ctx, job.Id, request.Follow, stream.Send)
-		if !errors.Is(readErr, fs.ErrNotExist) {
-			return readErr
+	if job.Spec.IsBatch() && job.State.IsFinal() && job.Checkpoint.GetLogs() == nil {
+		if err := s.getUnsavedLogs().Read(job.Id, stream.Send); !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
-		// The job may have ended meanwhile, and its log moved to the store.
-		if job, err = s.getOwnJob(ctx, job.Id); err != nil || job.Checkpoint.GetLogs() == nil {
-			return status.Error(codes.Unavailable, readErr.Error())
-		}
+		return nil // The job has ended before its log was opened.
 	}
 	isHeld := request.Follow && len(request.HeldStreams) > 0
 	if log := s.worker.GetLog(getIncarnation(job)); log != nil && len(job.Ranks) > 0 && !job.State.IsFinal() {

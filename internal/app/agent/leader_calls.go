@@ -26,20 +26,6 @@ func callUntilAnswered(ctx context.Context, call func() error) error {
 	})
 }
 
-func (a *agent) reportBatchStart(ctx context.Context, job *gangpb.Job, pid int) {
-	a.notifyLeader(ctx, "start of job "+job.Id, func() error {
-		_, err := a.control.ReportStarted(ctx, &gangpb.ReportStartedRequest{Job: getIncarnation(job), Pids: []int32{int32(pid)}})
-		return err
-	})
-}
-
-func (a *agent) reportBatchEnd(ctx context.Context, job *gangpb.Job, result *gangpb.JobResult) {
-	a.notifyLeader(ctx, "end of job "+job.Id, func() error {
-		_, err := a.control.EndJob(ctx, &gangpb.EndJobRequest{Job: getIncarnation(job), Result: result})
-		return err
-	})
-}
-
 func (a *agent) reportDamage(jobID string, reference store.Reference, generation store.Generation) {
 	request := &gangpb.ReportDamagedCopyRequest{
 		JobId: jobID, Reference: reference, Host: a.config.Name,

@@ -9,7 +9,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/cadence"
-	"github.com/gang-cluster/gang/internal/host/batch"
+	"github.com/gang-cluster/gang/internal/storage/joblog"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
@@ -30,7 +30,7 @@ type retentionList struct {
 // inventory that the heartbeat reports.
 type retentionQueue struct {
 	store   *store.Store
-	batch   *batch.Runner
+	logs    joblog.Archive
 	records *recordCopies
 	logger  *slog.Logger
 	surplus surplusFence
@@ -40,8 +40,8 @@ type retentionQueue struct {
 	inventory atomic.Pointer[inventory]
 }
 
-func newRetentionQueue(blocks *store.Store, runner *batch.Runner, records *recordCopies, logger *slog.Logger) *retentionQueue {
-	q := &retentionQueue{store: blocks, batch: runner, records: records, logger: logger, latest: make(chan retentionList, 1)}
+func newRetentionQueue(blocks *store.Store, logs joblog.Archive, records *recordCopies, logger *slog.Logger) *retentionQueue {
+	q := &retentionQueue{store: blocks, logs: logs, records: records, logger: logger, latest: make(chan retentionList, 1)}
 	q.refreshInventory()
 	return q
 }
@@ -59,7 +59,7 @@ func (q *retentionQueue) getInventory() *inventory {
 }
 
 func (q *retentionQueue) refreshInventory() {
-	current := &inventory{storeID: q.store.GetID(), jobIDs: slices.Concat(q.store.ListJobs(), q.batch.ListJobs(), q.records.listJobs())}
+	current := &inventory{storeID: q.store.GetID(), jobIDs: slices.Concat(q.store.ListJobs(), q.logs.ListJobs(), q.records.listJobs())}
 	slices.Sort(current.jobIDs)
 	current.jobIDs = slices.Compact(current.jobIDs)
 	current.usedBytes, current.freeBytes = q.store.GetUsage()
@@ -107,7 +107,7 @@ func (q *retentionQueue) hasUnlistedRecord() bool {
 
 func (q *retentionQueue) releaseStorage(entry *gangpb.Retention) (err error) {
 	if entry.Remove {
-		return errors.Join(q.store.RemoveJob(entry.JobId), q.batch.Remove(entry.JobId))
+		return errors.Join(q.store.RemoveJob(entry.JobId), q.logs.Remove(entry.JobId))
 	}
 	if entry.Floor.GetIncarnation() > 0 {
 		err = q.store.Release(entry.JobId, convertGeneration(entry.Floor))

@@ -123,9 +123,6 @@ func (a *agent) sendReports(ctx context.Context, stream session, records *record
 		report.RecordVersions = a.retention.records.versions.takeChanges(ctx, isFirst)
 		report.FailedRecordVersions = a.retention.records.failedVersions.takeChanges(ctx, isFirst)
 		report.Health = a.buildHealthReport()
-		for _, id := range a.batch.ListSavingJobs() {
-			report.Progress[id] = &gangpb.JobProgress{IsEnding: true}
-		}
 		report.Load.StoreUsedBytes, report.Load.StoreFreeBytes = inventory.usedBytes, inventory.freeBytes
 		report.Load.IsDiskFull, report.Load.IsDiskLow = inventory.freeBytes < minFreeDiskBytes, inventory.freeBytes < a.diskReserveBytes
 		if isFirst {
@@ -173,15 +170,8 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
 		sources = append(sources, store.ImageSources{Reference: image.Reference, Addresses: image.Addresses})
 	}
 	a.store.SetExtraSources(sources)
-	var batchJobs, coordinatedJobs []*gangpb.Job
-	for _, job := range directive.Jobs {
-		if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH {
-			batchJobs = append(batchJobs, job)
-		} else {
-			coordinatedJobs = append(coordinatedJobs, job)
-		}
-	}
-	a.applyHealthDirective(directive, len(batchJobs))
+	coordinatedJobs := directive.Jobs
+	a.applyHealthDirective(directive)
 	// A stale coordinator stops before its ranks, so that it does not report their end as a fault.
 	a.coordinators.stopOthers(coordinatedJobs)
 	a.worker.ExpectRestarts(directive.RestartingJobIds)
@@ -191,7 +181,6 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
 	a.worker.RecordPlacements(coordinatedJobs)
 	a.coordinators.start(coordinatedJobs)
 	a.coordinators.forgetRemovedJobs(directive.Retention)
-	a.batch.Assign(batchJobs)
 	return nil
 }
 

@@ -14,7 +14,7 @@ const (
 // stopState is what decides when an agent that was asked to stop does so.
 type stopState struct {
 	isRequested atomic.Bool
-	// isPermitted and hasJobs are from the newest directive. Batch jobs do not count, because they cannot be saved.
+	// isPermitted and hasJobs are from the newest directive. Batch jobs that must stay on the host do not count.
 	isPermitted, hasJobs atomic.Bool
 	// hasSession is set from a session's first directive to its end.
 	hasSession atomic.Bool

@@ -146,11 +146,7 @@ func (a *agent) describeReplicaRefusal(err error, storedBytes uint64) error {
 
 // pinAsPlanned saves image here and on the plan's directory replica. A cluster of one host has none.
 func (a *agent) pinAsPlanned(ctx context.Context, image *store.Image, generation store.Generation, plan *gangpb.CheckpointPlan) (*gangpb.SavedImage, error) {
-	if replica := plan.DirectoryReplica; replica != "" {
-		return a.worker.PinOnTwoHosts(ctx, image, generation, replica, plan.Addresses[replica].GetControl())
-	}
-	holders := []*gangpb.Holder{{Host: a.config.Name, StoreId: a.store.GetID()}}
-	return &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes(), Holders: holders}, image.Pin(ctx, generation)
+	return a.worker.PinOnTwoHosts(ctx, image, generation, plan.DirectoryReplica, plan.Addresses[plan.DirectoryReplica].GetControl())
 }
 
 // uploadReader reads the data of an upload's messages.

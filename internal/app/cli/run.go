@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -85,7 +86,7 @@ func (a *application) newRunCommand() *cobra.Command {
 	}
 	job.AddFlags(command.Flags())
 	command.Flags().BoolVarP(&options.label, "label", "l", false, "prefix each line of output with its rank")
-	command.Flags().StringVar(&options.savedOutput, savedOutputFlag, "", "print a line only once no restart can change it: `true` or false (default: true for a pipe)")
+	command.Flags().StringVar(&options.savedOutput, savedOutputFlag, "", "print a line only once no restart can change it: `true` or false (default: $GANG_SAVED_OUTPUT for pipes)")
 	command.Flags().Lookup(savedOutputFlag).NoOptDefVal = "true"
 	options.addFlags(command.Flags())
 	return command
@@ -130,12 +131,12 @@ func splitPrograms(arguments []string) ([]config.Program, error) {
 func (a *application) newBatchCommand() *cobra.Command {
 	job := config.NewJob()
 	var options launchOptions
-	var host string
+	var host, startHost string
 	command := &cobra.Command{
 		Use:   "batch [flags] [--] PROGRAM [ARGUMENT...]",
 		Short: "Run a command in a host's commodity zone",
 		Long: "Run analytics work in the commodity zone, pass its output through, and exit with its code.\n\n" +
-			"It is throttled when it delays an MPI job, and is not checkpointed. As with `gang run`, the\n" +
+			"It is throttled or moved when it delays an MPI job, and takes no periodic checkpoints. As with `gang run`, the\n" +
 			"input directory is its working directory, and the files that it changes are written back.",
 		Example:               "  gang batch -- ./report --day 17\n  gang batch --host host-2 --detach -- gang noise cpu --duration 1m",
 		DisableFlagsInUseLine: true,
@@ -146,10 +147,11 @@ func (a *application) newBatchCommand() *cobra.Command {
 				return err
 			}
 			job.Programs = []config.Program{{Command: arguments}}
-			spec, err := submitter.BuildBatchSpec(job, host)
+			spec, err := submitter.BuildBatchSpec(job, cmp.Or(host, startHost))
 			if err != nil {
 				return err
 			}
+			spec.MayLeaveHost = startHost != ""
 			if options.completeInput, err = openCompleteInput(a.stdin, false); err != nil {
 				return err
 			}
@@ -160,7 +162,10 @@ func (a *application) newBatchCommand() *cobra.Command {
 			return a.launchJob(ctx, cluster, spec, options)
 		}),
 	}
-	command.Flags().StringVar(&host, "host", "", "host to run on (default: the least loaded)")
+	command.Flags().StringVar(&host, "host", "", "the only host to run on (default: where it disturbs the fewest ranks)")
+	command.Flags().StringVar(&startHost, "start-host", "", "host to start on; the job may be moved later")
+	command.MarkFlagsMutuallyExclusive("host", "start-host")
+	registerFlagCompletion(command, "start-host", a.completeHost)
 	job.AddBatchFlags(command.Flags())
 	job.AddCommonFlags(command.Flags())
 	options.addFlags(command.Flags())

@@ -69,7 +69,9 @@ type Coordinator struct {
 	pauses map[string]pauseState
 	// isRestored is set if the ranks continue from images.
 	isRestored bool
-	phase      jobPhase
+	// hasUnsavableState is set once a batch job has had state that no cut can save.
+	hasUnsavableState bool
+	phase             jobPhase
 
 	lastOperation  uint64
 	savedOperation uint64
@@ -114,7 +116,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 		mitigator: straggler.NewMitigator(straggler.Config{
 			RankCount:          len(job.ListRankPlacements()),
 			RanksPerVM:         job.Spec.GetVMSize(),
-			Enabled:            !job.Spec.MitigationDisabled,
+			Enabled:            !job.Spec.MitigationDisabled && !job.Spec.IsBatch(),
 			MemoryBytesPerRank: job.Spec.MemoryBytesPerRank,
 		}),
 	}

@@ -302,6 +302,7 @@ func (t *cut) end(c *Coordinator, cause error) {
 	if t.omitsRanks {
 		c.recordCommittedCut(duration)
 		c.recordCutCost(checkpoint, duration)
+		c.schedule.savedTime = t.resumeTime
 		return
 	}
 	if t.presave != nil {
@@ -332,9 +333,10 @@ func (t *cut) abort(c *Coordinator, cause error) {
 		c.emit(event)
 	}
 	var retried []Task
+	isPermanent := c.job.Spec.IsBatch() && stepfailure.Classify(cause, workerpb.Transient).Kind == workerpb.Fatal
 	for _, task := range t.tasks {
 		task.attemptCount++
-		if task.attemptCount < maxTaskAttemptCount {
+		if task.attemptCount < maxTaskAttemptCount && !isPermanent {
 			retried = append(retried, task)
 		} else {
 			c.completeTask(task, cause)

@@ -117,10 +117,14 @@ func (e *ending) recordExit(now time.Time, exit *workerpb.RankExit) {
 	}
 }
 
-func (e *ending) decideFromExits() {
+func (e *ending) decideFromExits(spec *gangpb.JobSpec) {
 	decisive := workerpb.SelectDecisiveExit(slices.Collect(maps.Values(e.exits)))
+	reason := spec.FormatRank(decisive.Rank) + " " + decisive.Description
 	if decisive.Code == 0 && !decisive.Abnormal {
-		e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_SUCCEEDED}, 0)
+		if !spec.IsBatch() {
+			reason = ""
+		}
+		e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_SUCCEEDED, Reason: reason}, 0)
 		return
 	}
 	cause := &gangpb.Cause{Kind: gangpb.CauseRankFailed}
@@ -128,7 +132,7 @@ func (e *ending) decideFromExits() {
 		cause.Kind = gangpb.CauseMemoryLimit
 	}
 	e.decide(&gangpb.JobResult{
-		State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: cmp.Or(decisive.Code, 1), Reason: fmt.Sprintf("rank %d %s", decisive.Rank, decisive.Description),
+		State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: cmp.Or(decisive.Code, 1), Reason: reason,
 		Cause: cause,
 	}, 0)
 }
@@ -150,7 +154,7 @@ func (c *Coordinator) advanceStopCut() {
 	if e.stopRequest.IsRepeated && !c.isRunning() {
 		return
 	}
-	if !c.isRunning() || e.stopRequest.IsForced || e.stopRequest.IsRepeated {
+	if !c.isRunning() || e.stopRequest.IsForced || e.stopRequest.IsRepeated || c.job.Spec.IsBatch() {
 		e.hasStopCut = e.stopRequest.IsRepeated
 		e.decideFromStopRequest("")
 		return
@@ -191,7 +195,7 @@ func (c *Coordinator) advanceEnding() {
 		if c.repeatReplayForSignals() {
 			return
 		}
-		e.decideFromExits()
+		e.decideFromExits(c.job.Spec)
 		c.reportMissedSignals()
 	}
 	if e.result == nil && e.stopRequest != nil {

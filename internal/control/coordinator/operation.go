@@ -156,6 +156,7 @@ func (c *Coordinator) observeTransfers(current *step, host string, transferredBy
 func (c *Coordinator) failOperation(owner protocol, failure *workerpb.Failure) {
 	current := owner.getOperation().step
 	isHarmless := current != nil && current.isSave() && slices.Contains(current.hosts, failure.Host) && c.hosts[failure.Host] == nil
+	isHarmless = c.recordUnsavableState(owner, failure) || isHarmless
 	c.endOperation(owner, failure)
 	if !isHarmless {
 		c.handleFailure(failure)
@@ -264,7 +265,11 @@ func (c *Coordinator) advanceOperations() {
 
 // startOperations starts a cut that is due and the next migration. Neither waits for the other's transfers.
 func (c *Coordinator) startOperations() {
-	if c.cut == nil && c.isCutDue() {
+	switch {
+	case c.cut != nil || !c.isCutDue():
+	case c.needsOnlyDirectory():
+		c.startDirectoryCut()
+	default:
 		c.startCut()
 	}
 	for c.migration == nil && len(c.migrationTasks) > 0 && (c.cut == nil || !c.cut.keepsRanksFrozen()) {

@@ -82,7 +82,10 @@ func (c *Coordinator) estimateCutDuration() time.Duration {
 // scheduleCut asks the leader for a start time at which the next cut commits within one interval
 // of savedTime, the time at which the ranks left the newest saved state.
 func (c *Coordinator) scheduleCut(savedTime time.Time) {
-	c.schedule.savedTime = savedTime
+	if c.schedule.savedTime = savedTime; c.job.Spec.IsBatch() {
+		c.schedule.dueTime = savedTime.Add(c.getInterval())
+		return
+	}
 	deadline, estimate := savedTime.Add(c.getInterval()-guard.ComputeLatencyMargin(c.getInterval())), c.schedule.history.EstimateRequiredTime(c.getInterval())
 	// A cut right after the previous one would save almost no work.
 	earliest := getLatest(c.now, savedTime.Add(c.getInterval()/10))

@@ -89,7 +89,7 @@ func (c *Coordinator) reportStarted(answers results, times *gangpb.StartTimes) {
 const firstCutDelay = 2 * time.Second
 
 func (c *Coordinator) scheduleFirstCut() {
-	if len(c.job.Checkpoint.GetRanks()) == 0 {
+	if len(c.job.Checkpoint.GetRanks()) == 0 && !c.job.Spec.IsBatch() {
 		c.schedule.dueTime = c.now.Add(min(firstCutDelay, c.getInterval()/2))
 		return
 	}

@@ -68,6 +68,8 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
 	for _, j := range jobs {
 		if input := c.findUnreachableInput(j); input != nil {
 			c.keepQueued(j, "waiting for a host that holds the input: "+formatAwaitedHolders(input))
+		} else if reason := c.findUnreachableImage(j); reason != "" {
+			c.keepQueued(j, reason)
 		} else if c.hasReached(j.startAt) {
 			ready = append(ready, j)
 			queue = append(queue, scheduler.QueuedBatchJob{Request: c.buildBatchRequest(j), Owner: j.GetOwner().GetName(), Priority: j.GetSpec().GetPriority()})

@@ -96,16 +96,15 @@ func validateSuccession(j *job, request *gangpb.CommitCheckpointRequest) error {
 	isEnd := request.GetContinuation() == gangpb.Continuation_CONTINUATION_END
 	// A job that is stopping saves its directory alone, so that the files before its last messages are published.
 	hasResult := isEnd || request.GetContinuation() == gangpb.Continuation_CONTINUATION_RUN && request.GetResult() != nil
+	mayOmitRanks := hasResult || j.isBatch() && request.GetContinuation() == gangpb.Continuation_CONTINUATION_RUN
 	switch rankCount := len(proposed.GetRanks()); {
-	case j.isBatch() && (!isEnd || rankCount != 0):
-		return errors.New("a batch job saves only its output")
 	case proposed.GetId() != current.GetId()+1:
 		return fmt.Errorf("expected ID %d", current.GetId()+1)
 	case generation.GetIncarnation() != j.GetIncarnation() || generation.Compare(current.GetGeneration()) <= 0:
 		return fmt.Errorf("generation %d.%d is not a new one of incarnation %d", generation.GetIncarnation(), generation.GetOperation(), j.GetIncarnation())
 	case generation.Compare(j.record.GetAbortedGeneration()) <= 0:
 		return fmt.Errorf("operation %d was aborted", generation.GetOperation())
-	case rankCount != len(j.GetRanks()) && (!hasResult || rankCount != 0):
+	case rankCount != len(j.GetRanks()) && (!mayOmitRanks || rankCount != 0):
 		return fmt.Errorf("it has %d rank images, expected %d", rankCount, len(j.GetRanks()))
 	case proposed.GetLogs() == nil:
 		return errors.New("it has no image of the logs")

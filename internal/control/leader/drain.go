@@ -53,8 +53,9 @@ func (c *Core) GetDrain(name string) (statepb.Drain, error) {
 // drainHosts moves work off draining hosts. Their copies are replaced by repairImages.
 func (c *Core) drainHosts() {
 	for _, j := range c.jobs {
-		if j.GetState() == stateRunning && !j.isBatch() && j.drainCall == 0 && c.hasReached(j.drainAt) {
+		if j.GetState() == stateRunning && !j.GetSpec().IsPinned() && j.drainCall == 0 && c.hasReached(j.drainAt) {
 			c.evacuateJob(j)
+			c.moveHarmfulBatchJob(j)
 		}
 	}
 	for _, h := range c.hosts {
@@ -134,7 +135,9 @@ func (c *Core) evacuateJob(j *job) {
 		j.drainCall = 0
 		c.recordEvacuationStep(j, result.Err)
 		if result.Err != nil && c.hostsByName[source] != nil {
-			wait(result.Err)
+			if wait(result.Err); j.isBatch() {
+				j.drainAt = c.uptime + batchMoveRetryDelay
+			}
 		}
 		c.requestReconcile()
 	})
@@ -175,16 +178,17 @@ func (c *Core) planHandover(j *job) (*gangpb.CheckpointRequest, error) {
 	if reason := checkHostCount(cluster); reason != "" {
 		return nil, errors.New(reason)
 	}
+	handover := &gangpb.CheckpointRequest{Job: j.buildFence(), Continuation: gangpb.Continuation_CONTINUATION_RESTART}
+	if j.isBatch() {
+		return handover, c.checkBatchHandover(j)
+	}
 	// Jobs that are leaving already will take the same free slots, so one goes at a time.
-	if index := slices.IndexFunc(c.jobs, func(other *job) bool { return other.drainCall != 0 }); index >= 0 {
+	if index := slices.IndexFunc(c.jobs, func(other *job) bool { return other.drainCall != 0 && !other.isBatch() }); index >= 0 {
 		return nil, fmt.Errorf("job %s goes first", c.jobs[index].GetId())
 	}
 	cluster.Release(listRankHosts(j.Job), j.getDemand())
-	request := scheduler.Request{RankCount: len(j.GetRanks()), Demand: j.getDemand(), CPUClass: proto.String(j.record.GetCpuClass())}
-	if _, err := cluster.Place(request); err != nil {
-		return nil, err
-	}
-	return &gangpb.CheckpointRequest{Job: j.buildFence(), Continuation: gangpb.Continuation_CONTINUATION_RESTART}, nil
+	_, err := cluster.Place(scheduler.Request{RankCount: len(j.GetRanks()), Demand: j.getDemand(), CPUClass: proto.String(j.record.GetCpuClass())})
+	return handover, err
 }
 
 // planEvacuation returns the request that moves all ranks from source in one freeze, to as few hosts as
@@ -214,7 +218,7 @@ func (c *Core) planEvacuation(j *job, source string) (*gangpb.MigrateRequest, er
 
 // explainBlockedDrain returns why a drain waits for a batch job or for a copy of the job, or "".
 func (c *Core) explainBlockedDrain(j *job) string {
-	if j.isBatch() && j.isPlaced() && c.hostsByName[j.GetCoordinator()].isDraining() {
+	if j.GetSpec().IsPinned() && j.isPlaced() && c.hostsByName[j.GetCoordinator()].isDraining() {
 		return fmt.Sprintf("the drain of host %s waits for the end of this batch job", j.GetCoordinator())
 	}
 	for _, image := range iterateJobImages(j.Job) {

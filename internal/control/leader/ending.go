@@ -164,9 +164,7 @@ func (c *Core) EndJob(caller string, request *gangpb.EndJobRequest) error {
 	if !request.GetResult().GetState().IsFinal() {
 		return status.Errorf(codes.Aborted, "end job %s: state %s is not final", j.GetId(), request.GetResult().GetState().FormatName())
 	}
-	if !c.requeueForMissingMount(j, request.GetResult()) {
-		c.endJob(j, request.GetResult())
-	}
+	c.endJob(j, request.GetResult())
 	return nil
 }
 

@@ -116,7 +116,7 @@ func (c *Core) isStopBlocked(h *host) bool {
 	}
 	stayingCount := len(c.listHostNames(func(other *host) bool { return other.isLive() && !other.isStopping() }))
 	return slices.ContainsFunc(c.jobs, func(j *job) bool {
-		if !j.isPlaced() || j.isBatch() || j.evacuation.failureCount >= maxStopAttemptCount && c.hasReached(j.evacuation.failedAt+minStopRetryTime) {
+		if !j.isPlaced() || j.GetSpec().IsPinned() || j.evacuation.failureCount >= maxStopAttemptCount && c.hasReached(j.evacuation.failedAt+minStopRetryTime) {
 			return false
 		}
 		// The last cut of a job on another stopping host may need this one for its second copies.

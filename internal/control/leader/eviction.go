@@ -85,7 +85,7 @@ func (c *Core) findSilence(j *job, suspected []*host) *silence {
 	}
 	coordinator, isUsed := c.hostsByName[j.GetCoordinator()], countNames(append(listRankHosts(j.Job), j.GetCoordinator()))
 	suspected = slices.DeleteFunc(slices.Clone(suspected), func(h *host) bool { return isUsed[h.name] == 0 })
-	hasProgress := j.GetState() == stateRunning && !j.isBatch() && j.progress.GetIncarnation() == j.GetIncarnation()
+	hasProgress := j.GetState() == stateRunning && j.progress.GetIncarnation() == j.GetIncarnation()
 	switch {
 	case hasProgress && coordinator.isLive():
 		return c.findReportedSilence(j)

@@ -31,7 +31,7 @@ func (h *harness) runWithWorkAtRisk(spec *gangpb.JobSpec) *gangpb.Job {
 
 func TestBatchJobWaitsForTheEvictionTimeout(t *testing.T) {
 	h := newHarness(t, 3)
-	job := h.submit(newBatchSpec("host-1"))
+	job := h.startBatchJob(newBatchSpec("host-1"))
 	h.advance(15 * time.Second)
 	h.agents["host-1"].state = agentPaused
 	h.advance(liveness.DefaultEvictionTimeout - time.Second)

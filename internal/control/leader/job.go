@@ -69,6 +69,8 @@ type job struct {
 	drainCall  CallID
 	drainAt    time.Duration
 	evacuation evacuation
+	// throttledAt is since when the host of a batch job has reported it as throttled, or nil.
+	throttledAt *time.Duration
 	// suspendCall is the outstanding suspension for a preemption, and suspendAt the earliest time of the next.
 	suspendCall CallID
 	suspendAt   time.Duration
@@ -83,7 +85,7 @@ type job struct {
 	publication publicationTask
 }
 
-func (j *job) isBatch() bool  { return j.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH }
+func (j *job) isBatch() bool  { return j.GetSpec().IsBatch() }
 func (j *job) isPlaced() bool { return holdsHosts(j.Job) }
 
 // holdsHosts reports whether the job's incarnation is placed. A finished batch job names its host,
@@ -108,6 +110,9 @@ func (j *job) getDemand() scheduler.Resources {
 
 // computeDemand returns what each VM reserves, which for the scheduler is one rank.
 func computeDemand(spec *gangpb.JobSpec) scheduler.Resources {
+	if spec.IsBatch() {
+		return scheduler.Resources{}
+	}
 	rankDemand := scheduler.ComputeRankDemand(spec.GetCpusPerRank(), spec.GetMemoryBytesPerRank(), spec.GetCheckpointInterval().AsDuration())
 	return scheduler.Resources{}.Add(rankDemand, spec.GetVMSize())
 }
@@ -212,6 +217,9 @@ func (c *Core) chargeJob(j *job, sign int, staleHosts map[string]bool) {
 	charge := func(name string, rankCount int) {
 		h := c.hostsByName[name]
 		h.used = h.used.Add(j.getDemand(), sign*rankCount)
+		if j.isBatch() {
+			h.batch = h.batch.Add(getBatchUsage(j.GetSpec()), sign*rankCount)
+		}
 		if sign > 0 {
 			h.jobs[j.GetId()] = j
 		} else {
@@ -220,11 +228,6 @@ func (c *Core) chargeJob(j *job, sign int, staleHosts map[string]bool) {
 		staleHosts[name] = true
 	}
 	charge(saved.GetCoordinator(), 0)
-	if j.isBatch() {
-		h := c.hostsByName[saved.GetCoordinator()]
-		h.batch = h.batch.Add(getBatchUsage(j.GetSpec()), sign)
-		return
-	}
 	for _, placement := range saved.GetRanks() {
 		charge(placement.GetHost(), 1)
 	}

@@ -22,8 +22,6 @@ const (
 	triggerSubmit            jobTrigger = "submit"
 	triggerFinishSharedInput jobTrigger = "finish shared input"
 	triggerPlace             jobTrigger = "place"
-	triggerPlaceBatch        jobTrigger = "place batch job"
-	triggerWithdrawBatch     jobTrigger = "withdraw batch job"
 	triggerConfirmStart      jobTrigger = "confirm start"
 	triggerRestart           jobTrigger = "restart"
 	triggerSuspend           jobTrigger = "suspend"
@@ -45,11 +43,7 @@ var jobTransitions = transitionTable[gangpb.JobState, jobTrigger]{
 	// A suspended job is placed without a request if it was preempted.
 	{triggerPlace, jobStates{stateQueued, stateSuspended}, stateStarting},
 	{triggerPlace, jobStates{stateRecovering}, stateRecovering},
-	{triggerPlaceBatch, jobStates{stateQueued}, stateRunning},
-	// Its host could not start the command.
-	{triggerWithdrawBatch, jobStates{stateRunning}, stateQueued},
-	// A batch job is running already.
-	{triggerConfirmStart, jobStates{stateStarting, stateRecovering, stateRunning}, stateRunning},
+	{triggerConfirmStart, jobStates{stateStarting, stateRecovering}, stateRunning},
 	{triggerRestart, jobStates{stateStarting, stateRunning, stateRecovering}, stateRecovering},
 	{triggerSuspend, jobStates{stateQueued, stateStarting, stateRunning, stateRecovering}, stateSuspended},
 	{triggerRequeue, jobStates{stateSuspended, stateFailed, stateCanceled}, stateQueued},

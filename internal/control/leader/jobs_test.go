@@ -22,6 +22,14 @@ func newBatchSpec(host string) *gangpb.JobSpec {
 	return spec
 }
 
+func (h *harness) startBatchJob(spec *gangpb.JobSpec) *gangpb.Job {
+	h.t.Helper()
+	job := h.submit(spec)
+	h.check(h.reportStarted(job))
+	h.flush()
+	return h.expectJob(job, "running", 1, "")
+}
+
 func TestRefusalsNameTheirCause(t *testing.T) {
 	for _, test := range []struct {
 		change  func(*gangpb.JobSpec)
@@ -128,7 +136,7 @@ func TestStopRequestReachesCoordinatorAndIsEnforced(t *testing.T) {
 
 func TestBatchJobs(t *testing.T) {
 	h := newHarness(t, 3)
-	first, second := h.submit(newBatchSpec("")), h.submit(newBatchSpec(""))
+	first, second := h.startBatchJob(newBatchSpec("")), h.startBatchJob(newBatchSpec(""))
 	if first.GetCoordinator() == second.GetCoordinator() {
 		t.Errorf("both batch jobs run on %s", first.GetCoordinator())
 	}
@@ -142,7 +150,7 @@ func TestBatchJobs(t *testing.T) {
 	pinned := h.expectJob(h.submit(newBatchSpec(second.GetCoordinator())), "queued", 0, "not ready")
 	h.restart(second.GetCoordinator(), false)
 	h.advance(time.Second)
-	h.expectJob(pinned, "running", 1, "")
+	h.expectJob(pinned, "starting", 1, "")
 }
 
 func TestBatchOutputIsKeptUntilFetchedUnlessItIsTheInput(t *testing.T) {

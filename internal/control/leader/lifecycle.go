@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -32,19 +33,20 @@ const (
 // startJob places the job's next incarnation, with one entry of hosts for each rank.
 func (c *Core) startJob(j *job, hosts []string) {
 	event := &gangpb.Event{Type: gangpb.EventJobStarted, Message: fmt.Sprintf("job %s started", j.GetId())}
-	trigger := triggerPlace
 	switch checkpointID := j.GetCheckpoint().GetId(); {
 	case j.GetState() == stateRecovering:
 		event.Type = gangpb.EventJobRestarted
 		event.Message = fmt.Sprintf("job %s restarted from checkpoint %d: %s", j.GetId(), checkpointID, j.GetReason())
-	case j.isBatch():
-		trigger = triggerPlaceBatch
+	case j.isBatch() && len(j.GetCheckpoint().GetRanks()) == 0:
 	case j.GetIncarnation() > 0:
 		event.Type = gangpb.EventJobResumed
 		event.Message = fmt.Sprintf("job %s resumed from checkpoint %d", j.GetId(), checkpointID)
 	}
-	c.changeJobState(j, trigger)
+	c.changeJobState(j, triggerPlace)
 	j.Incarnation++
+	if j.isBatch() {
+		j.Spec.CheckpointInterval = durationpb.New(MaxDuration) // It takes no periodic checkpoints, and is never held.
+	}
 	j.Coordinator = c.selectCoordinator(j, hosts)
 	j.NetworkSecret = c.generateBytes(32)
 	j.StartTime = cmp.Or(j.GetStartTime(), timestamppb.New(c.now))
@@ -65,13 +67,18 @@ func (c *Core) startJob(j *job, hosts []string) {
 
 // releaseJob ends the placed incarnation, if any, and applies trigger. The caller saves it.
 func (c *Core) releaseJob(j *job, trigger jobTrigger, reason string) {
-	if j.isPlaced() && !j.isBatch() {
+	if j.isPlaced() {
 		if j.savedIncarnation != j.GetIncarnation() {
 			j.record.RolledBackIncarnation = j.GetIncarnation()
 		}
 		c.releaseMigrationSource(j)
-		j.record.PreviousHosts = listRankHosts(j.Job)
-		j.Ranks, j.Coordinator = nil, ""
+		if !j.isBatch() {
+			j.record.PreviousHosts = listRankHosts(j.Job)
+		}
+		// A batch job that ends names its host, which may have its only log.
+		if !j.isBatch() || trigger == triggerRestart || trigger == triggerSuspend {
+			j.Ranks, j.Coordinator = nil, ""
+		}
 	}
 	c.changeJobState(j, trigger)
 	j.Reason = truncateText(reason, maxReasonLength)
@@ -81,7 +88,7 @@ func (c *Core) releaseJob(j *job, trigger jobTrigger, reason string) {
 	j.restartHosts = j.wait.standby.hosts
 	c.endWait(j)
 	c.cancelCall(&j.drainCall)
-	j.evacuation = evacuation{}
+	j.evacuation, j.throttledAt = evacuation{}, nil
 	c.cancelCall(&j.suspendCall)
 	c.tasks.resetTask(&j.task)
 	j.isSuspendRequested, j.unconfirmedRunTime = false, 0
@@ -97,7 +104,7 @@ func (c *Core) interruptJob(j *job, cause *gangpb.Cause, reason string, suspectH
 		c.restartFailedJob(j, cause, reason, suspectHosts)
 	case j.GetStopRequest() != nil:
 		c.endStoppedJob(j, reason)
-	case j.isBatch():
+	case j.failsAtFault(cause):
 		c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason, Cause: cause})
 	case j.record.GetFailureCount() >= MaxFailureCount:
 		c.failJob(j, gangpb.CauseRestartLimit, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
@@ -133,7 +140,7 @@ func (c *Core) ReportStarted(caller string, request *gangpb.ReportStartedRequest
 	if rankCount := j.GetSpec().CountRanks(); len(request.GetPids()) != rankCount {
 		return status.Errorf(codes.Aborted, "job %s: %d process IDs, expected %d", j.GetId(), len(request.GetPids()), rankCount)
 	}
-	if j.GetState() == stateRunning && !j.isBatch() {
+	if j.GetState() == stateRunning {
 		return nil
 	}
 	var events []*gangpb.Event

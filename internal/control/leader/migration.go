@@ -43,8 +43,12 @@ func (c *Core) ReserveMigration(caller string, request *gangpb.ReserveMigrationR
 // released. If requested is not "", it is the only candidate. limits has the hosts to avoid, the most
 // noise and the most hosts, and may be nil.
 func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limits *gangpb.ReserveMigrationRequest) ([]string, error) {
-	if j.isBatch() || len(ranks) == 0 {
-		return nil, errors.New("there is no MPI rank to move")
+	if len(ranks) == 0 {
+		return nil, errors.New("there is no rank to move")
+	}
+	if j.isBatch() && slices.Equal(ranks, []uint32{0}) {
+		destination, err := c.selectBatchDestination(j, scheduler.BatchRequest{Host: requested, ExcludedHosts: limits.GetAvoidHosts(), AvoidHosts: limits.GetFailedDestinations()})
+		return []string{destination}, err
 	}
 	request := scheduler.MigrationRequest{RankCount: len(ranks), Demand: j.getDemand(), CPUClass: j.record.GetCpuClass(), MaxNoise: limits.GetMaxNoise()}
 	for index, rank := range ranks {

@@ -29,7 +29,7 @@ type watchedPath struct {
 
 // getMissingPath returns the mount for which the job, which waits for hosts, could not start, or "".
 func (j *job) getMissingPath() string {
-	if j.isPlaced() || j.GetState() != stateRecovering && (j.GetState() != stateQueued || !j.isBatch()) {
+	if j.isPlaced() || j.GetState() != stateRecovering {
 		return ""
 	}
 	return j.GetCause().GetMissingPath()
@@ -127,17 +127,5 @@ func (c *Core) isHeldByMissingMount(j *job) bool {
 	}
 	cause := &gangpb.Cause{Kind: gangpb.CauseCannotRun, Host: h.name}
 	c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: j.GetReason(), Cause: cause})
-	return true
-}
-
-// requeueForMissingMount queues a batch job again whose command has not run for a missing mount, and reports whether it did.
-func (c *Core) requeueForMissingMount(j *job, result *gangpb.JobResult) bool {
-	if !j.isBatch() || result.GetCause().GetMissingPath() == "" || j.GetStopRequest() != nil || j.GetSpec().GetHost() != "" || j.record.GetFailureCount() >= MaxFailureCount {
-		return false
-	}
-	c.releaseJob(j, triggerWithdrawBatch, result.GetReason())
-	j.Ranks, j.Coordinator, j.Cause = nil, "", result.GetCause()
-	j.record.FailureCount++
-	c.saveJob(j)
 	return true
 }

@@ -15,7 +15,6 @@ type Operation string
 const (
 	OperationCheckpoint Operation = "checkpoint"
 	OperationMigrate    Operation = "migrate"
-	OperationSignal     Operation = "signal"
 	OperationSuspend    Operation = "suspend"
 )
 
@@ -41,8 +40,6 @@ func (c *Core) FindCoordinator(caller pki.Identity, reference string, operation 
 	switch {
 	case err != nil:
 		return nil, err
-	case j.isBatch() && operation != OperationSignal:
-		return nil, newBatchError(string(operation), j)
 	case operation == OperationMigrate && j.GetMigration() != nil:
 		// It may be an earlier attempt of the same request.
 		return nil, nil
@@ -100,7 +97,7 @@ func (c *Core) CheckMigration(caller pki.Identity, request *gangpb.MigrateRankRe
 			return false, err
 		}
 	}
-	if j.GetState() != stateRunning || j.isBatch() || j.GetMigration() != nil {
+	if j.GetState() != stateRunning || j.GetMigration() != nil {
 		return false, nil
 	}
 	host, initialHost := j.FindRankHost(rank), request.GetInitialState().GetRankHost()
@@ -140,8 +137,8 @@ func (c *Core) RestartJob(caller pki.Identity, reference string) error {
 	switch {
 	case err != nil:
 		return err
-	case j.isBatch():
-		return newBatchError("restart", j)
+	case j.isPlaced() && j.GetCheckpoint().IsOutput() && j.GetStopRequest() == nil:
+		return status.Errorf(codes.FailedPrecondition, "cannot restart job %s: it has published files since its last checkpoint; `gang checkpoint` it first", j.GetId())
 	case j.GetStopRequest() != nil && j.isPlaced():
 		return status.Errorf(codes.FailedPrecondition, "cannot restart job %s: it is ending", j.GetId())
 	case j.isPlaced():
@@ -164,7 +161,7 @@ func (c *Core) SuspendWaitingJob(caller pki.Identity, reference string) (isSuspe
 		j.PreemptedBy, j.waitReason, j.record.ResumedIncarnation = "", "", 0
 		c.saveJob(j)
 	}
-	if !j.isBatch() && !j.isPlaced() && (j.GetState() == stateQueued || j.GetState() == stateRecovering) {
+	if !j.isPlaced() && (j.GetState() == stateQueued || j.GetState() == stateRecovering) {
 		c.suspendJob(j)
 	}
 	return j.GetState() == stateSuspended, nil

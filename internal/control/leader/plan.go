@@ -31,12 +31,11 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		return nil, status.Errorf(codes.Aborted, "plan checkpoint of job %s: %v", j.GetId(), err)
 	}
 	if c.countRequiredCopies(j.GetSpec()) == 1 {
-		return &gangpb.CheckpointPlan{}, nil
+		return &gangpb.CheckpointPlan{RankReplicas: make([]string, len(j.GetRanks()))}, nil
 	}
 	// The first copies: of each rank's image, and then of the directory.
 	sources := []string{caller}
-	isCut := !isInput && !j.isBatch()
-	if isCut {
+	if !isInput {
 		sources = append(listRankHosts(j.Job), caller)
 	}
 	replicas, err := c.selectReplicas(j, sources, request.GetAvoidHosts())
@@ -44,7 +43,8 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		return nil, err
 	}
 	var delay time.Duration
-	if isCut {
+	// The rare cuts of batch jobs reserve no time.
+	if !isInput && !j.isBatch() {
 		c.setReplicas(j, replicas)
 		j.cutWriters = nil
 		if request.GetDeadline() == nil {

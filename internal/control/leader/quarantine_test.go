@@ -237,12 +237,7 @@ const mountPath = "/data/forcing"
 func (h *harness) failForMount(job *gangpb.Job, isLacking func(name string) bool) {
 	h.t.Helper()
 	cause := &gangpb.Cause{Kind: gangpb.CauseHostError, Host: job.GetCoordinator(), MissingPath: mountPath}
-	if job.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH {
-		result := &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, Reason: "no such mount", Cause: cause}
-		h.check(h.core.EndJob(job.GetCoordinator(), &gangpb.EndJobRequest{Job: getFence(job), Result: result}))
-	} else {
-		h.check(h.core.RequestRestart(job.GetCoordinator(), &gangpb.RequestRestartRequest{Job: getFence(job), Reason: "no such mount", Cause: cause}))
-	}
+	h.check(h.core.RequestRestart(job.GetCoordinator(), &gangpb.RequestRestartRequest{Job: getFence(job), Reason: "no such mount", Cause: cause}))
 	h.advance(time.Second)
 	for _, name := range h.names {
 		if watched := h.agents[name].directive.GetHealth().GetWatchedPaths(); !slices.Equal(watched, []string{mountPath}) {
@@ -253,9 +248,8 @@ func (h *harness) failForMount(job *gangpb.Job, isLacking func(name string) bool
 	h.advance(time.Second)
 }
 
-func listSpecsWithMount() map[string]*gangpb.JobSpec {
-	specs := map[string]*gangpb.JobSpec{"recovering": newSpec(1), "running": newSpec(1)}
-	specs["running"].Kind = gangpb.JobKind_JOB_KIND_BATCH
+func listSpecsWithMount() []*gangpb.JobSpec {
+	specs := []*gangpb.JobSpec{newSpec(1), newBatchSpec("")}
 	for _, spec := range specs {
 		spec.Mounts = []string{mountPath}
 	}
@@ -263,13 +257,13 @@ func listSpecsWithMount() map[string]*gangpb.JobSpec {
 }
 
 func TestHostThatLacksACommonMountIsQuarantinedAndItsJobStartsElsewhere(t *testing.T) {
-	for state, spec := range listSpecsWithMount() {
+	for _, spec := range listSpecsWithMount() {
 		h := newHarness(t, 3)
 		job := h.submit(spec)
 		faulty := job.GetCoordinator()
 		h.failForMount(job, func(name string) bool { return name == faulty })
 		h.expectQuarantined(faulty)
-		if h.expectJob(job, state, 2, "").GetCoordinator() == faulty {
+		if h.expectJob(job, "recovering", 2, "").GetCoordinator() == faulty {
 			t.Errorf("the job started on host %s again", faulty)
 		}
 		h.failOver()

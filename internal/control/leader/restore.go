@@ -75,12 +75,12 @@ func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {
 	restored := record.GetJob()
 	restored.Reason, restored.Migration, restored.NetworkSecret, restored.PreemptedBy = reason, nil, nil, ""
 	record.StateTime = timestamppb.New(now)
-	isBatch := restored.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH
-	if !isBatch {
+	hasFailed := holdsHosts(restored) && !restored.GetSpec().RestartsAfterFault()
+	if !hasFailed {
 		restored.Ranks, restored.Coordinator = nil, ""
 	}
 	trigger := triggerRestore
-	if isBatch && holdsHosts(restored) || restored.GetState() == stateUploading {
+	if hasFailed || restored.GetState() == stateUploading {
 		trigger, restored.ExitCode, restored.EndTime = triggerFail, exitCodeFailure, timestamppb.New(now)
 	} else {
 		restored.StopRequest = nil

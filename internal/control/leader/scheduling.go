@@ -33,7 +33,7 @@ func (c *Core) scheduleJobs() {
 		case c.failIfLost(j):
 		case c.isHeldByMissingMount(j):
 		case j.GetAwaitsDependencies() || c.deferJob(gate, j):
-		case j.isBatch() && j.GetState() == stateQueued:
+		case j.isBatch() && j.GetState() != stateSuspended:
 			batch = append(batch, j)
 		case j.GetState() == stateRecovering:
 			recovering = append(recovering, j)
@@ -196,15 +196,23 @@ func (c *Core) keepQueued(j *job, reason string) {
 
 // findBlockingReason returns what, other than a lack of slots, keeps the job from starting, or "".
 func (c *Core) findBlockingReason(cluster *scheduler.Cluster, j *job) string {
-	for name, image := range iterateImages(j.GetCheckpoint()) {
-		if !slices.ContainsFunc(listHolderHosts(image), c.isHostLive) {
-			return fmt.Sprintf("waiting for a host that holds %s of checkpoint %d: %s", name.format(j.GetSpec()), j.GetCheckpoint().GetId(), formatAwaitedHolders(image))
-		}
+	if reason := c.findUnreachableImage(j); reason != "" {
+		return reason
 	}
 	if input := c.findUnreachableInput(j); input != nil {
 		return "waiting for a host that holds a shared input: " + formatAwaitedHolders(input)
 	}
 	return c.mentionFullDisks(checkHostCount(cluster))
+}
+
+// findUnreachableImage returns why the job waits for an image of its checkpoint, or "".
+func (c *Core) findUnreachableImage(j *job) string {
+	for name, image := range iterateImages(j.GetCheckpoint()) {
+		if !slices.ContainsFunc(listHolderHosts(image), c.isHostLive) {
+			return fmt.Sprintf("waiting for a host that holds %s of checkpoint %d: %s", name.format(j.GetSpec()), j.GetCheckpoint().GetId(), formatAwaitedHolders(image))
+		}
+	}
+	return ""
 }
 
 // mentionFullDisks adds to a reason for waiting, unless it is empty, that a host is left out for its disk or a quarantine.

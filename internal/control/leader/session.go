@@ -101,7 +101,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	if report.GetLoad() != nil {
 		h.load = report.GetLoad()
 	}
-	if h.record.GetDrain() == drainInProgress || h.isStopping() {
+	if c.recordThrottles(h) || h.record.GetDrain() == drainInProgress || h.isStopping() {
 		c.requestReconcile()
 	}
 	if report.GetStoredJobs() != nil {

@@ -28,7 +28,7 @@ const (
 	warningReplayRatio = 10
 )
 
-// SignalJob records a signal for an MPI job that runs, and reports whether request is recorded.
+// SignalJob records a signal for a job that runs, and reports whether request is recorded. It is not while the job starts or restarts.
 func (c *Core) SignalJob(caller pki.Identity, request *gangpb.SignalJobRequest) (isRecorded bool, err error) {
 	j, err := c.findOwnJob(caller, request.GetJob())
 	switch id := request.GetRequestId(); {
@@ -40,9 +40,11 @@ func (c *Core) SignalJob(caller pki.Identity, request *gangpb.SignalJobRequest) 
 		return false, status.Errorf(codes.InvalidArgument, "request_id has %d bytes, expected at most %d", len(id), maxSignalRequestIDLength)
 	case slices.Contains(j.record.GetSignalRequestIds(), id):
 		return true, nil
-	case j.isBatch() || j.GetState() != stateRunning:
+	case !j.isPlaced() && j.GetState() != stateRecovering:
+		return false, newStateError("signal", j)
+	case j.GetState() != stateRunning:
 		return false, nil
-	case len(j.GetSignals()) >= maxPendingSignalCount:
+	case len(j.GetSignals()) >= maxPendingSignalCount && j.GetSpec().RestartsAfterFault():
 		return false, status.Errorf(codes.ResourceExhausted, "job %s has had %d signals since its last checkpoint, which is the limit", j.GetId(), len(j.GetSignals()))
 	case id != "":
 		ids := append(j.record.GetSignalRequestIds(), id)
@@ -61,6 +63,9 @@ func (c *Core) appendSignal(j *job, number int32, target gangpb.SignalTarget) *g
 	j.record.SignalSequence++
 	signal := &gangpb.JobSignal{
 		Sequence: j.record.GetSignalSequence(), Number: number, Target: target, Incarnation: j.GetIncarnation(), RunTime: durationpb.New(c.estimateRankRunTime(j)),
+	}
+	if !j.GetSpec().RestartsAfterFault() {
+		j.Signals = j.Signals[max(len(j.Signals)+1-maxPendingSignalCount, 0):] // No replay needs the oldest.
 	}
 	j.Signals = append(j.Signals, signal)
 	return signal

@@ -125,7 +125,7 @@ func (c *Core) checkUpdatedSpec(j *job, spec *gangpb.JobSpec) error {
 	if err := validateAmounts(spec); err != nil {
 		return convertSpecError(err)
 	}
-	if limit, runTime := spec.GetTimeLimit(), c.getRunTime(j); limit != nil && limit.AsDuration() <= runTime && (!j.isBatch() || j.isPlaced()) {
+	if limit, runTime := spec.GetTimeLimit(), c.getRunTime(j); limit != nil && limit.AsDuration() <= runTime && !j.startsOver() {
 		return status.Errorf(codes.FailedPrecondition, "job %s has run for %v, so a time limit of %v is used up; --time-limit takes a higher total, or 0 for no limit",
 			j.GetId(), runTime.Round(time.Second), limit.AsDuration())
 	}
@@ -165,10 +165,10 @@ func (c *Core) requeueJob(j *job) {
 		j.retainCheckpointAsOutput()
 		j.revertToPreFailureCheckpoint()
 	}
-	if j.isBatch() {
-		// It starts over from its input.
-		j.Ranks, j.Coordinator, j.record.RunTime = nil, "", nil
+	if j.startsOver() {
+		j.Signals, j.record.RunTime = nil, nil
 	}
+	j.Ranks, j.Coordinator = nil, ""
 	c.changeJobState(j, triggerRequeue)
 	j.waitingSince, j.RequeueTime = c.uptime, timestamppb.New(c.now)
 	j.Reason, j.ExitCode, j.EndTime, j.StopRequest = "", 0, nil, nil

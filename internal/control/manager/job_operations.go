@@ -175,16 +175,8 @@ func (s *clusterService) MigrateRank(ctx context.Context, message *gangpb.Migrat
 
 func (s *clusterService) SignalJob(ctx context.Context, message *gangpb.SignalJobRequest) (*emptypb.Empty, error) {
 	_, err := s.operate(ctx, message, func(r jobRequest) error {
-		return r.delegate(r.id, delegation{
-			operation: leader.OperationSignal,
-			// Only a batch job's signal is left to send.
-			check: func(core *leader.Core) (bool, error) {
-				return core.SignalJob(r.caller, &gangpb.SignalJobRequest{Job: r.id, Signal: message.GetSignal(), RequestId: message.GetRequestId(), Target: message.GetTarget()})
-			},
-			send: func(ctx context.Context, agent gangpb.AgentClient, job *gangpb.JobIncarnation) (*emptypb.Empty, error) {
-				return agent.Signal(ctx, &gangpb.SignalRequest{Job: job, Signal: message.GetSignal()})
-			},
-		})
+		request := &gangpb.SignalJobRequest{Job: r.id, Signal: message.GetSignal(), RequestId: message.GetRequestId(), Target: message.GetTarget()}
+		return r.await(r.ctx, r.id, func(core *leader.Core) (bool, error) { return core.SignalJob(r.caller, request) })
 	})
 	return &emptypb.Empty{}, err
 }

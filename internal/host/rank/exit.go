@@ -23,7 +23,7 @@ func (r *Rank) waitForExit(machine *vm.VM) {
 		return
 	}
 	r.endpoint.MarkExited()
-	if exit != nil && r.checkLostMount(machine.GetLeftovers().LostMount) != nil {
+	if exit != nil && !r.getSpec().IsBatch() && r.checkLostMount(machine.GetLeftovers().LostMount) != nil {
 		r.recordExit(nil)
 		return
 	}
@@ -86,6 +86,8 @@ func (r *Rank) describeMemberExitLocked(m *member, status sandbox.ExitStatus, le
 	}
 	exit.Code, exit.Description = guestenv.DescribeExit(status)
 	switch {
+	case r.getSpec().IsBatch():
+		r.describeBatchExit(m, exit, leftovers)
 	case m.slot.WasKilledBelowLimit():
 		// The victim may be a child whose status the main process ignores.
 		exit.Code, _ = guestenv.DescribeExit(sandbox.ExitStatus{Signal: syscall.SIGKILL})

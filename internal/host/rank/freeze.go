@@ -47,6 +47,9 @@ func (r *Rank) checkLostMount(path string) error {
 		return nil
 	}
 	err := fmt.Errorf("%s was renamed, replaced or removed on the host, which detached the job's version", path)
+	if r.getSpec().IsBatch() { // It runs to its end, and fails then.
+		return stepfailure.New(workerpb.Fatal, err)
+	}
 	r.group.reportBroken(err)
 	return stepfailure.New(workerpb.Broken, err)
 }

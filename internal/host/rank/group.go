@@ -1,5 +1,5 @@
 // Package rank assembles a VM from its parts: a network endpoint, a mount of the job directory and, for
-// each of its ranks, a slot in the reserved zone, a PMI session, standard streams and a timing page.
+// each of its ranks, a slot in the reserved zone or a group in the commodity zone, a PMI session, standard streams and a timing page.
 // It implements worker.Group and worker.Rank.
 package rank
 
@@ -60,6 +60,8 @@ type group struct {
 	pmi     *pmi.Server
 	files   *jobfs.Client
 	hold    holdState
+	// batch is set once the rank of a batch job has been added.
+	batch atomic.Pointer[zone.BatchGroup]
 }
 
 // OpenGroup prepares the host for ranks of config.Job.
@@ -85,7 +87,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 	g.pmi = pmi.NewServer(pmi.ServerConfig{JobID: job.Id, RankCount: job.Spec.CountRanks(), RanksPerNode: job.Spec.GetVMSize(), Backend: g.shared, Logger: g.logger})
 	g.files = jobfs.NewClient(jobfs.ClientConfig{
 		Volume: config.Volume, DialVolume: g.shared.dialVolume, Address: job.Addresses[h.Name].GetControl(),
-		Dial: g.shared.dialDirectory, CacheDirectory: filepath.Join(config.Directory, "cache"),
+		Dial: g.dialDirectory, CacheDirectory: filepath.Join(config.Directory, "cache"),
 		Logger: g.logger, OnFailure: g.reportBroken, OnSlowVolume: config.OnSlowVolume,
 		Base: guestenv.NewBaseReader(job, h.HiddenPaths), MountPoints: guestenv.ListMountPoints(job.Spec),
 	})

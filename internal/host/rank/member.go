@@ -22,12 +22,14 @@ import (
 type member struct {
 	// rank is the number in MPI_COMM_WORLD, and localIndex the position in the VM.
 	rank, localIndex int
-	slot             *zone.Slot
-	timing           *guest.TimingPage
-	stopObserving    func()
-	channels         *channels
-	waits            waitTracker
-	untimed          untimedTracker
+	processes        resourceGroup
+	// slot is processes, or nil in a batch job.
+	slot          *zone.Slot
+	timing        *guest.TimingPage
+	stopObserving func()
+	channels      *channels
+	waits         waitTracker
+	untimed       untimedTracker
 	// memoryBytes is the anonymous memory of the rank's processes.
 	memoryBytes atomic.Uint64
 	// earlierTaskFailureCount comes from the image from which the rank was restored.
@@ -52,11 +54,14 @@ type member struct {
 func (r *Rank) isShared() bool { return r.getSpec().GetVMSize() > 1 }
 
 func (r *Rank) addMember(ctx context.Context, rank int) (err error) {
+	if r.getSpec().IsBatch() {
+		return r.addBatchMember()
+	}
 	m := &member{rank: rank, localIndex: len(r.members), exited: make(chan struct{}), aborted: make(chan struct{})}
 	if m.slot, err = r.reserveSlot(ctx, rank); err != nil {
 		return err
 	}
-	r.members = append(r.members, m)
+	m.processes, r.members = m.slot, append(r.members, m)
 	m.slot.LendCPUs()
 	if m.timing, err = guest.CreateTimingPage(r.getTimingPath(m), m.slot.IsDedicated()); err == nil {
 		if m.slot.IsDedicated() {
@@ -68,7 +73,7 @@ func (r *Rank) addMember(ctx context.Context, rank int) (err error) {
 }
 
 // wasOOMKilledLocked reports whether the kernel has killed a process of m at its memory limit.
-func (m *member) wasOOMKilledLocked() bool { return m.hadOOMKill || m.slot.WasOOMKilled() }
+func (m *member) wasOOMKilledLocked() bool { return m.hadOOMKill || m.processes.WasOOMKilled() }
 
 func (r *Rank) wasOOMKilled(m *member) bool {
 	r.mu.Lock()
@@ -120,6 +125,9 @@ func (r *Rank) buildCommand(m *member) sandbox.Command {
 	if spec.RunsOnce {
 		return r.buildServerCommand(m)
 	}
+	if spec.IsBatch() {
+		return r.buildBatchCommand(m)
+	}
 	defaults := append(guest.BuildEnvironment(m.localIndex), mpienv.BuildEnvironment(mpienv.Config{
 		Rank: m.rank, RankCount: spec.CountRanks(), RanksPerVM: spec.GetVMSize(), PMIDescriptor: mpienv.PMIDescriptor,
 		CPUCount: int(spec.CpusPerRank), PMILibrary: guest.PMILibraryPath,
@@ -128,14 +136,22 @@ func (r *Rank) buildCommand(m *member) sandbox.Command {
 	return guestenv.BuildCommand(spec, program, guestenv.MergeEnvironment(defaults, spec.Environment), m.channels.listGuestFiles())
 }
 
+// listSlotMembers returns the members in the reserved zone.
+func (r *Rank) listSlotMembers() []*member {
+	if r.getSpec().IsBatch() {
+		return nil
+	}
+	return r.members
+}
+
 func (r *Rank) lendCPUs() {
-	for _, m := range r.members {
+	for _, m := range r.listSlotMembers() {
 		m.slot.LendCPUs()
 	}
 }
 
 func (r *Rank) reclaimCPUs() {
-	for _, m := range r.members {
+	for _, m := range r.listSlotMembers() {
 		m.slot.ReclaimCPUs()
 	}
 }
@@ -171,7 +187,7 @@ func (r *Rank) ListPIDs() map[uint32]int32 {
 
 // ListSamples implements worker.Rank.
 func (r *Rank) ListSamples() (samples []*stragglerpb.RankSample) {
-	for _, m := range r.members {
+	for _, m := range r.listSlotMembers() {
 		if sample := r.sampleMember(m); sample != nil {
 			samples = append(samples, sample)
 		}

@@ -154,10 +154,13 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	config.MainPID = sandbox.MainPID + r.index*((portablePIDLimit-sandbox.MainPID)/len(job.Ranks))
 	config.Hostname, config.Address = vnet.GetRankHostname(r.members[0].rank), vnet.GetRankAddress(r.index)
 	config.HostEntries = vnet.FormatHostEntries(r.getSpec().CountRanks(), r.getSpec().GetVMSize(), r.index)
-	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = r.listNotifiedSyscalls(), true, r.members[0].slot.Attach
+	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = r.listNotifiedSyscalls(), true, r.members[0].processes.Attach
 	config.NotifiesExclusiveLocks, config.NotifiesCachedFileCalls = r.hasOtherVMs(), r.hasOtherVMs()
 	config.TemporaryBytes *= uint64(len(r.members))
 	config.OnMemberExit = r.recordMemberExit
+	if job.Spec.IsBatch() {
+		r.configureBatchSandbox(&config)
+	}
 	if isRestored {
 		config.TranslatedSyscalls = vm.ListTranslatedSyscalls()
 	}
@@ -199,7 +202,9 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 			return err
 		}
 	}
-	r.vmConfig.Watchdog, err = r.group.hold.findOrStartWatchdog()
+	if !job.Spec.IsBatch() {
+		r.vmConfig.Watchdog, err = r.group.hold.findOrStartWatchdog()
+	}
 	return err
 }
 
@@ -300,7 +305,7 @@ func (r *Rank) Close() {
 	r.tasks.Wait()
 	r.releaseSharedMemory()
 	for _, m := range r.members {
-		m.slot.Release()
+		m.processes.Release()
 		if m.timing != nil {
 			m.stopObserving()
 			m.timing.Close()

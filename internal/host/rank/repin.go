@@ -12,7 +12,7 @@ var _ worker.Repinner = (*Rank)(nil)
 
 // Repin implements worker.Repinner.
 func (r *Rank) Repin(rank uint32) (*workerpb.RepinnedRank, error) {
-	for _, m := range r.members {
+	for _, m := range r.listSlotMembers() {
 		if m.rank == int(rank) {
 			return repinSlot(m.slot, rank)
 		}

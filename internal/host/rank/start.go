@@ -217,7 +217,7 @@ func (r *Rank) attachMachine(machine *vm.VM) {
 	r.machine = machine
 	close(r.started)
 	r.tasks.Go(func() { r.waitForExit(machine) })
-	for _, m := range r.members {
+	for _, m := range r.listSlotMembers() {
 		if pid := m.pid; m.status == nil {
 			r.tasks.Go(func() { r.prepareForCaptures(m, pid) })
 		}

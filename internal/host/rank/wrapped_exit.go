@@ -23,7 +23,7 @@ func (r *Rank) checkWrappedPrograms() error {
 
 // checkHostKills keeps a frozen VM that has lost a process to its host's lack of memory from being saved or moved.
 func (r *Rank) checkHostKills() error {
-	for _, m := range r.members {
+	for _, m := range r.listSlotMembers() {
 		if m.slot.WasKilledBelowLimit() {
 			r.reportWrappedExit(m)
 			return fmt.Errorf("the host ran out of memory, and killed a process of rank %d", m.rank)

@@ -116,7 +116,7 @@ func (j *job) saveImages(current *operation, step *workerpb.Save, result *worker
 	saver.startVolume()
 	if j.shared != nil {
 		replica := step.Plan.DirectoryReplica
-		saver.start("job directory", j.shared.directoryImages, replica, func(image *gangpb.SavedImage) { result.Directory = image })
+		saver.startImage("job directory", replica, saver.newDirectoryWriteFunc(j.shared), func(image *gangpb.SavedImage) { result.Directory = image })
 		saver.start("logs", j.shared.logImages, replica, func(image *gangpb.SavedImage) { result.Logs = image })
 		if archiver := j.shared.hostFiles; !j.stopped && !current.omitsRanks {
 			archiver.images.snapshot = &archiveSnapshot{archiver: archiver, save: step}
@@ -189,7 +189,7 @@ type writeImageFunc func(ctx context.Context, replicaAddress string) (*store.Ima
 func (s *saver) startImage(name, replica string, write writeImageFunc, record func(*gangpb.SavedImage)) {
 	s.tasks.Go(func() error {
 		address := s.plan.Addresses[replica].GetControl()
-		ctx, stopWatching := s.job.config.watchPeer(s.ctx, replica, address, s.replicaTimeout)
+		ctx, stopWatching := s.job.config.watchReplica(s.ctx, replica, address, s.replicaTimeout)
 		defer stopWatching()
 		image, storedBytes, err := write(ctx, address)
 		var saved *gangpb.SavedImage
@@ -220,17 +220,28 @@ func classifyStoreError(err error) error {
 }
 
 // PinOnTwoHosts returns once every block of image is synced and pinned on this host and on replica.
-// If replica is at fault, the error is a *workerpb.Failure that names it.
+// replica is empty in a cluster of one host. If it is at fault, the error is a *workerpb.Failure that names it.
 func (h *Host) PinOnTwoHosts(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
-	ctx, stopWatching := h.config.watchPeer(ctx, replica, replicaAddress, 0)
+	ctx, stopWatching := h.config.watchReplica(ctx, replica, replicaAddress, 0)
 	defer stopWatching()
 	saved, err := h.config.pinOnTwoHosts(ctx, image, generation, replica, replicaAddress)
 	return saved, getCause(ctx, err)
 }
 
+func (c *Config) watchReplica(ctx context.Context, replica, address string, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if replica == "" {
+		return context.WithCancel(ctx)
+	}
+	return c.watchPeer(ctx, replica, address, timeout)
+}
+
 func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
 	// The ID is read first, so that a wipe after the pin cannot make the empty store a holder.
 	storeID := c.Store.GetID()
+	if replica == "" {
+		holders := []*gangpb.Holder{{Host: c.Name, StoreId: storeID}}
+		return &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes(), Holders: holders}, image.Pin(ctx, generation)
+	}
 	var replicaStoreID string
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return image.Pin(ctx, generation) })

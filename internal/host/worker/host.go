@@ -26,6 +26,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/joblog"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
@@ -40,7 +41,9 @@ type Zones interface {
 
 // Config configures a Host.
 type Config struct {
-	Name string
+	// UnsavedLogs gets the logs of batch jobs. It is on the file system of Directory.
+	UnsavedLogs joblog.Archive
+	Name        string
 	// Directory holds the scratch files of running jobs.
 	Directory string
 	Store     *store.Store

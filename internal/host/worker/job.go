@@ -48,6 +48,8 @@ func (m *member) close() {
 
 // job is one incarnation's part on this host.
 type job struct {
+	// ioPacer is set once a batch job has its group here.
+	ioPacer                atomic.Pointer[IOPacer]
 	stop                   stopState
 	isSignalRetryScheduled atomic.Bool
 
@@ -185,6 +187,9 @@ func (j *job) openGroup(description *gangpb.Job) error {
 	})
 	if err != nil {
 		return err
+	}
+	if pacer, ok := group.(IOPacer); ok && description.Spec.IsBatch() {
+		j.ioPacer.Store(&pacer)
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()

@@ -42,10 +42,12 @@ type sharedState struct {
 	hostFiles       *archiver
 	// restoredLog is the image that log continues from, or nil.
 	restoredLog *store.Image
+	// batchInput is the input of a batch job that has started from it, until its first cut.
+	batchInput *store.Image
 }
 
 func (j *job) openShared(current *operation, description *gangpb.Job) error {
-	shared := &sharedState{directoryImages: j.newImageSeries(), logImages: j.newImageSeries(), admitLog: diskspace.NewGuard(j.directory, diskspace.MPI)}
+	shared := &sharedState{directoryImages: j.newImageSeries(), logImages: j.newImageSeries(), admitLog: j.newDiskGuard(description.Spec)}
 	shared.gateway = j.openGateway(shared, description)
 	shared.hostFiles = &archiver{job: j, images: j.newImageSeries(), restored: description}
 	err := DescribeRestoreError(description, gangpb.ImageDirectory, j.openDirectory(current.ctx, shared, description))
@@ -71,6 +73,11 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		return err
 	}
 	shared.directoryImages.setBase(image)
+	if description.Spec.IsBatch() && description.Checkpoint.GetLogs() == nil {
+		if shared.batchInput, err = OpenSavedImage(ctx, j.config.Store, description, description.Checkpoint.GetDirectory()); err != nil {
+			return err
+		}
+	}
 	shared.inputs = NewSharedInputs(j.config.Store, description)
 	shared.files, err = jobfs.NewServer(ctx, jobfs.ServerConfig{
 		SharedInputs:     shared.inputs.ListReaders(),
@@ -79,7 +86,7 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		ReadLaterOutput:  GetLaterOutputReader(ctx, j.config.Store, description),
 		UnlistedPaths:    ListUnlistedPaths(description.Spec),
 		ScratchDirectory: filepath.Join(j.directory, "files"),
-		AdmitWrite:       diskspace.NewGuard(j.directory, diskspace.MPI),
+		AdmitWrite:       j.newDiskGuard(description.Spec),
 		Logger:           j.logger,
 		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
 		OnFatal:          j.recordFatalFailure,
@@ -116,7 +123,11 @@ func (j *job) openLog(ctx context.Context, shared *sharedState, description *gan
 		shared.log.SetDamageHandler(j.recordFailure)
 		shared.log.CopyToFiles(shared.files, description.Spec.GetLogFiles())
 	}
-	if err != nil || image != nil || !description.Spec.GetForwardStdin() {
+	if err == nil && image == nil && description.Spec.IsBatch() {
+		// It may end without a checkpoint.
+		err = j.config.UnsavedLogs.Add(j.id, shared.log)
+	}
+	if err != nil || image != nil || !description.Spec.HasStdin() {
 		return err
 	}
 	return j.loadUploadedStdin(ctx, shared.log, description)
@@ -129,10 +140,16 @@ func (j *job) loadUploadedStdin(ctx context.Context, log *joblog.Log, descriptio
 		return err
 	}
 	defer input.Close()
-	return jobfs.ReadStdin(ctx, input, func(data []byte, offset uint64, isLast bool) error {
+	hasStdin := false
+	err = jobfs.ReadStdin(ctx, input, func(data []byte, offset uint64, isLast bool) error {
+		hasStdin = true
 		_, err := log.WriteStdin(&gangpb.WriteStdinRequest{Offset: offset, Data: data, EndOfFile: isLast})
 		return err
 	})
+	if err == nil && !hasStdin && description.Spec.IsBatch() {
+		_, err = log.WriteStdin(&gangpb.WriteStdinRequest{EndOfFile: true})
+	}
+	return err
 }
 
 // takeSnapshots captures the shared state. All ranks are frozen or have exited.
@@ -166,6 +183,7 @@ func (s *sharedState) close() {
 	if s.restoredLog != nil {
 		s.restoredLog.Close()
 	}
+	s.closeBatchInput()
 	s.directoryImages.close()
 	s.logImages.close()
 	s.hostFiles.images.close()

@@ -13,7 +13,6 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
-	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -38,7 +37,7 @@ type volume struct {
 func (j *job) newVolume(description *gangpb.Job) *volume {
 	return &volume{pinned: map[uint64]*workerpb.VolumeCopies{}, Volume: jobfs.NewVolume(jobfs.VolumeConfig{
 		ScratchDirectory: filepath.Join(j.directory, "volume"),
-		AdmitWrite:       diskspace.NewGuard(j.directory, diskspace.MPI),
+		AdmitWrite:       j.newDiskGuard(description.Spec),
 		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
 		OnFatal:          j.recordFatalFailure,
 	})}

@@ -87,6 +87,9 @@ func (b *BatchGroup) Attach(pid int) error {
 	return nil
 }
 
+// ListProcesses returns the PIDs of the group's processes.
+func (b *BatchGroup) ListProcesses() []int { return b.group.listProcesses() }
+
 // GetCPUTime returns the CPU time that the group has used. It stays valid after Release.
 func (b *BatchGroup) GetCPUTime() time.Duration { return b.group.getCPUTime() }
 

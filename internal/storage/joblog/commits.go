@@ -20,6 +20,9 @@ type commitPositions struct {
 
 // MarkCommitted records that the cut of the newest accepted snapshot is committed. It must precede the next cut, and never blocks.
 func (l *Log) MarkCommitted() {
+	if onCommit := l.onCommit.Swap(nil); onCommit != nil {
+		(*onCommit)()
+	}
 	l.positions.committed.Store(l.positions.accepted.Load())
 	go func() {
 		l.mu.Lock()

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -56,6 +57,9 @@ type Log struct {
 	directory  Directory
 	fileInodes []uint64
 	positions  commitPositions
+
+	// onCommit, if set, is called at the first MarkCommitted.
+	onCommit atomic.Pointer[func()]
 
 	mu            sync.Mutex
 	tails         map[streamKey]tail

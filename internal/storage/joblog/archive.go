@@ -1,0 +1,48 @@
+package joblog
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+const archivedLogName = "log"
+
+// Archive keeps the logs that no checkpoint includes beyond their jobs and the agent. It has one subdirectory for each job.
+type Archive struct{ Directory string }
+
+// Add replaces the job's entry by a link to log, which must be new and on the same file system. The first commit of log removes it.
+func (a Archive) Add(jobID string, log *Log) error {
+	if err := a.Remove(jobID); err != nil {
+		return err
+	}
+	directory := filepath.Join(a.Directory, jobID, archivedLogName)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	log.onCommit.Store(new(func() { _ = a.Remove(jobID) })) // The job's removal tries again.
+	return os.Link(log.records.file.Name(), filepath.Join(directory, recordsFileName))
+}
+
+// Read sends a job's log, or returns fs.ErrNotExist.
+func (a Archive) Read(jobID string, send SendFunc) error {
+	return ReadDirectory(filepath.Join(a.Directory, jobID, archivedLogName), send)
+}
+
+// ListJobs returns the IDs of the jobs that have an entry.
+func (a Archive) ListJobs() []string {
+	entries, _ := os.ReadDir(a.Directory) // It does not exist before the first entry.
+	ids := make([]string, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.Name()
+	}
+	return ids
+}
+
+// Remove deletes a job's entry, if it has one.
+func (a Archive) Remove(jobID string) error {
+	if !filepath.IsLocal(jobID) || jobID == "." || jobID != filepath.Base(jobID) {
+		return fmt.Errorf("job ID %q is not a file name", jobID)
+	}
+	return os.RemoveAll(filepath.Join(a.Directory, jobID))
+}
