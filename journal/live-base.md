@@ -85,11 +85,59 @@ The second of those runs, in µs for each of 500 files:
 | Create in a linked directory, which has a live base and so no delegation | 215, 193, 196 | 1,137, 908, 1,515 |
 | Rename there | 505, 476, 500 | 1,436, 834, 1,285 |
 
-## What stays wrong
+## The job's own directories
 
-A published file stays the job's own, so the job misses a later edit or removal (`directory/published-file-ignores-host-change`). The server knows what is published, and could turn such a file
-into a base link. But another host has written it, and an NFS client may cache the name's absence for a minute, in which the job's own file would vanish. The conversion needs proof that each
-host sees the published version, or a fallback to the job's copy that cannot be confused with a removal.
+A directory that the job created had no base, so that creations in it could be delegated and no earlier entry could show through. It then missed the files of other jobs that ran the same `mkdir -p`.
+
+| Option | Result |
+|---|---|
+| A base only for a name that the job has not used, as under `sbatch` before | `rm -r out; mkdir out` and `mv staging out` still miss arrivals |
+| One range of times that hides everything below a removed directory | Constant size, but one extracted archive stretches the range over decades, and it would hide each `cp -p` |
+| **A whiteout keeps the whiteouts of the removed directory's entries, and the next directory at that path inherits them** | Chosen. A resume builds the same from the output that it undoes |
+
+It costs the delegation: a creation in such a directory is now like one in a linked directory in the table above, about five times slower. Each removed file that a checkpoint had keeps 128 bytes of metadata, now also below a removed directory.
+
+## Published files
+
+A published file stayed the job's own, so the job missed a later edit or removal.
+
+| Option | Result |
+|---|---|
+| Turn it into a base link once it is published | The next transfer removes marked files that the job no longer lists, and `gang fetch` and successors would lack it. Each NFS client would also have to see it first |
+| The same, once the server has seen the published version | Misses a consumer that moves the file away at once |
+| **Keep the copy, compare it with the base at each lookup, and drop it only when they differ** | Chosen. The mark does not match such a file either, so no transfer touches it. A lookup of a published file costs a round trip and a `stat` |
+
+An NFS client caches a name's absence, which looks like a removal. So a difference counts only after `statx` with `AT_STATX_FORCE_SYNC` on each directory of the path, which makes the client drop the names of a changed directory.
+Absence also must not be the result of a file that was never written there: after a partial publication, with another output directory, and for private dot files, the job keeps its copy.
+
+A shared log is superseded whenever another job appends. The job's next append then starts a new tail, which the file's record would take for a replay, and it would truncate the earlier lines. So a tail has
+its offset among all the job's tails at that path. A resume can go back to the previous tail; the record has that one's hash, and the transfer skips it.
+
+## Hard links
+
+| Option | Result |
+|---|---|
+| Overwrite the file in place at the output | Reaches every name, also outside the roots. But it is not atomic, the original that a resume needs is such a hard link, and a file that the job removes after writing it has no entry |
+| **Search the live bases at the first change of the contents** | Chosen. The export, chains and resumes already handle names that the tree has |
+
+The search reads inode numbers from directory entries, outward from the file, and stops when it has all names. Its listings are cached for ten times what they took, for a job that overwrites a tree made by `cp -al`.
+A name outside the live bases is not the job's to write. It keeps the old contents, and a warning names the file.
+
+## Directories that the host renames
+
+The server does not know which directories are current ones, and cannot hold a descriptor for each that was looked up. So it remembers the identity of a directory that vanishes. If a request names its inode afterwards, a process must
+hold it, and the same search finds its new path.
+
+This covers only a directory in which the job has changed nothing (`directory/changed-directory-ignores-host-rename`). The inputs, the marks of published files, the originals and the undone changes are all keyed by path, and
+would have to move together, also across a rollback. Not built.
+
+## What Linux does not allow
+
+| Case | Why |
+|---|---|
+| `..` and `.` need no search permission in a root | The kernel resolves both without a request, and `fuse_permission` checks nothing for a directory unless the mount has `default_permissions`. That option would add a request for the attributes of every component of every path, and a restore could not reopen a file whose mode has changed |
+| `EROFS` after the host replaces a root | A mount belongs to the host's directory entry, and leaves with it. Nothing holds the guest between that and the next mount. A notification would shorten the gap, but NFS has none for another client's change |
+| A host's named pipe can be read, and one that appears in a host tree can be written | Neither a mount flag nor a Landlock right tells a pipe from a regular file, and a rule for a root covers the mounts below it. An overlay has its own pipes, but caches the names that a job must see change. An ID-mapped mount refuses writes to unmapped files, but NFS has none. Notifying each `open` was not built: every import would pay for it |
 
 ## Which directories are shared
 

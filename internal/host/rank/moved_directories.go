@@ -17,7 +17,7 @@ const (
 	reentryPollInterval = time.Millisecond
 )
 
-// FollowRename returns once no process can use a current directory that has left its root.
+// FollowRename returns once no process can use a current or open directory that has left its root.
 func (g mountGuest) FollowRename(threadID int) {
 	r := g.rank
 	machine := r.getMachine()
@@ -29,7 +29,7 @@ func (g mountGuest) FollowRename(threadID int) {
 	go func() {
 		defer cancel()
 		if err := machine.ApplyReentries(r.ctx); err != nil && r.ctx.Err() == nil {
-			r.group.logger.Warn("a renamed current directory is repaired only at the next freeze", "rank", r.index, "error", err)
+			r.group.logger.Warn("a renamed directory is repaired only at the next freeze", "rank", r.index, "error", err)
 		}
 	}()
 	// The freeze cannot complete before the renaming thread has its answer.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -11,11 +12,12 @@ import (
 
 	"github.com/gang-cluster/gang/internal/base/proctree"
 	"github.com/gang-cluster/gang/internal/base/retry"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 )
 
-// Each root of the job directory is a mount of its own. A current directory that is renamed into another root stays
-// on the old mount, where getcwd and ".." fail, so a freeze makes its processes enter it by the new path.
+// Each root of the job directory is a mount of its own. A current or open directory that is renamed into another root stays
+// on the old mount, where getcwd and ".." fail, so a freeze makes its processes enter or open it by the new path.
 
 const reentryRetryDelay = 10 * time.Millisecond
 
@@ -29,13 +31,23 @@ func (q *reentryQueue) isEmpty() bool {
 	return true
 }
 
-// QueueReentries reports whether the next freeze has to repair a current directory on device. findNewPath gets
+// QueueReentries reports whether the next freeze has to repair a current or open directory on device. findNewPath gets
 // its inode and the path that /proc shows, and returns "" if that is right.
 func (vm *VM) QueueReentries(device uint64, findNewPath func(inode uint64, shownPath string) string) bool {
 	for _, pid := range proctree.ListTree(vm.sandbox.GetInitPID()) {
-		if directory, err := resolveLink(pid, "cwd"); err == nil && directory.key.device == device && pid != vm.sandbox.GetInitPID() {
-			if path := findNewPath(directory.key.inode, directory.path); path != "" {
-				vm.replacements.directories.paths.Store(directory.key, path)
+		if pid == vm.sandbox.GetInitPID() {
+			continue
+		}
+		links := []string{"cwd"}
+		descriptors, _ := os.ReadDir(procfs.FormatPath(pid, "fd")) // The process may have exited.
+		for _, entry := range descriptors {
+			links = append(links, "fd/"+entry.Name())
+		}
+		for _, link := range links {
+			if directory, err := resolveLink(pid, link); err == nil && directory.key.device == device && directory.mode&unix.S_IFMT == unix.S_IFDIR {
+				if path := findNewPath(directory.key.inode, directory.path); path != "" {
+					vm.replacements.directories.paths.Store(directory.key, path)
+				}
 			}
 		}
 	}
@@ -64,7 +76,12 @@ func (f *Frozen) reenterDirectories() error {
 	for _, p := range f.listLiveProcesses() {
 		directory, err := resolveLink(p.pid, "cwd")
 		if path := paths[directory.key]; err == nil && path != "" {
-			err = p.reenterDirectory(directory.key, path)
+			err = p.reopenDirectory(directory.key, path, unix.O_PATH, func(batch *ptrace.Batch, opened uint64) {
+				batch.Add("enter "+path, unix.SYS_FCHDIR, opened).AllowFailure() // The process may have lost its permission.
+			})
+		}
+		if err == nil {
+			err = p.replaceDirectoryDescriptors(paths)
 		}
 		if err != nil {
 			return err
@@ -73,16 +90,67 @@ func (f *Frozen) reenterDirectories() error {
 	return nil
 }
 
-// reenterDirectory does nothing unless path still leads to the directory key.
-func (p *process) reenterDirectory(key inodeKey, path string) error {
-	var opening, entering ptrace.Batch
-	opened := opening.Add("open "+path, unix.SYS_OPENAT, currentDirectory, opening.PutBytes([]byte(path)), unix.O_PATH|unix.O_DIRECTORY).AllowFailure()
+// replaceDirectoryDescriptors opens each directory in paths again that p has open. The descriptors of one description keep sharing it.
+// One with a lock stays, because another process could take the lock meanwhile.
+func (p *process) replaceDirectoryDescriptors(paths map[inodeKey]string) error {
+	links, err := procfs.ListDescriptors(p.pid)
+	if err != nil {
+		return err
+	}
+	type description struct {
+		key inodeKey
+		// numbers and infos have one element for each descriptor.
+		numbers []int
+		infos   []procfs.DescriptorInfo
+	}
+	var descriptions []*description
+	var known descriptionSet
+	for _, link := range links {
+		directory, err := resolveLink(p.pid, fmt.Sprint("fd/", link.Number))
+		if err != nil || paths[directory.key] == "" {
+			continue
+		}
+		info, infoErr := procfs.ReadDescriptorInfo(p.pid, link.Number)
+		index, isKnown, err := known.insert(p.pid, link.Number, uint32(len(descriptions)))
+		if err := errors.Join(infoErr, err); err != nil {
+			return err
+		}
+		if !isKnown {
+			descriptions = append(descriptions, &description{key: directory.key})
+		}
+		d := descriptions[index]
+		d.numbers, d.infos = append(d.numbers, link.Number), append(d.infos, info)
+	}
+	for _, d := range descriptions {
+		first, path := d.infos[0], paths[d.key]
+		if len(first.Locks) > 0 {
+			continue
+		}
+		err := p.reopenDirectory(d.key, path, first.Flags, func(batch *ptrace.Batch, opened uint64) {
+			if first.Offset != 0 {
+				batch.Add("seek in "+path, unix.SYS_LSEEK, opened, uint64(first.Offset), unix.SEEK_SET)
+			}
+			for index, number := range d.numbers {
+				batch.Add("replace a descriptor of "+path, unix.SYS_DUP3, opened, uint64(number), uint64(d.infos[index].Flags&unix.O_CLOEXEC)).AllowFailure() // The limit of descriptors may be lower now.
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reopenDirectory opens path with flags in p, runs the calls that addCalls adds, and closes it. It does nothing unless path still leads to the directory key.
+func (p *process) reopenDirectory(key inodeKey, path string, flags uint32, addCalls func(batch *ptrace.Batch, opened uint64)) error {
+	var opening, using ptrace.Batch
+	opened := opening.Add("open "+path, unix.SYS_OPENAT, currentDirectory, opening.PutBytes([]byte(path)), uint64(flags|unix.O_DIRECTORY)).AllowFailure()
 	if err := p.run(&opening); err != nil || opened.GetError() != nil {
 		return err
 	}
 	if directory, err := resolveLink(p.pid, fmt.Sprint("fd/", opened.Result)); err == nil && directory.key == key {
-		entering.Add("enter "+path, unix.SYS_FCHDIR, opened.Result).AllowFailure() // The process may have lost its permission.
+		addCalls(&using, opened.Result)
 	}
-	entering.Add("close "+path, unix.SYS_CLOSE, opened.Result)
-	return p.run(&entering)
+	using.Add("close "+path, unix.SYS_CLOSE, opened.Result)
+	return p.run(&using)
 }

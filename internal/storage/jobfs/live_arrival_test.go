@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -182,4 +183,30 @@ func TestHardLinkOutsideTheRootsIsNamed(t *testing.T) {
 		t.Errorf("warnings %q, expected one that names restart", warnings)
 	}
 	expectEqual(t, "the file outside the roots", string(must(os.ReadFile(outside))), "old")
+}
+
+func TestProcessFollowsADirectoryThatTheHostRenames(t *testing.T) {
+	for name, test := range map[string]struct{ hostScript, otherRankScript, newPath string }{
+		"renamed":            {"mv runs/active runs/done", "true", "runs/done"},
+		"moved":              {"mv runs/active archive/deep/done", "true", "archive/deep/done"},
+		"ancestor renamed":   {"mv runs old", "true", "old/active"},
+		"replaced":           {"mv runs/active runs/done; mkdir runs/active", "true", "runs/done"},
+		"old name looked up": {"mv runs/active runs/done", "test ! -e runs/active", "runs/done"},
+		"new name looked up": {"mv runs/active runs/done", "cat runs/done/input", "runs/done"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			base := createFiles(t.TempDir(), map[string]string{"runs/active/input": "input", "archive/deep/file": ""})
+			j := startLiveJob(t, base)
+			mount := j.mount(0, 0)
+			directory := mount.open("runs/active", unix.O_RDONLY|unix.O_DIRECTORY)
+			defer unix.Close(directory)
+			runOnHost(base, test.hostScript)
+			j.mount(1, 1).runScript(t, test.otherRankScript)
+			script := fmt.Sprintf("cd /proc/%d/fd/%d; ls; cat input; echo; echo written >output; cat output", os.Getpid(), directory)
+			expectEqual(t, "the view from the directory", mount.runScript(t, script), "input input written")
+			j.checkpoint(mount)
+			j.writeLiveOutput(true)
+			expectEqual(t, "the output at the new path", string(must(os.ReadFile(base+"/"+test.newPath+"/output"))), "written\n")
+		})
+	}
 }

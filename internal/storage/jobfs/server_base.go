@@ -49,8 +49,8 @@ type baseResults struct {
 	pendingCount int
 	// err is the first failure of a copy or an opening.
 	err error
-	// linkSearch is the result of a search for hard links, or nil.
-	linkSearch *linkSearch
+	// searches has the results of searchBase.
+	searches map[livebase.Search]searchResult
 }
 
 // convertBaseError returns what the guest would have got from the host's file system.
@@ -198,7 +198,11 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 			if !s.tree.hasCapacity() {
 				return guestError(unix.ENOSPC)
 			}
-			s.tree.addBaseLink(directory, name, status).baseSequence = result.sequence
+			lastInode := s.tree.lastInode
+			added := s.tree.addBaseLink(directory, name, status)
+			if added.baseSequence = result.sequence; added.child.number <= lastInode {
+				s.announceBaseRename(added.child)
+			}
 		case entry != nil && entry.isBase && entry.baseSequence < result.sequence:
 			s.tree.applyStatus(entry.child, path.Join(directory.base.getPath(), name), status)
 			entry.baseSequence = result.sequence
@@ -229,6 +233,7 @@ func (s *Server) dropBaseLink(entry *link) {
 		for _, child := range slices.Collect(node.children.iterateAfter(0)) {
 			s.dropBaseLink(child)
 		}
+		s.tree.lostDirectories.addDirectory(node)
 	}
 	s.tree.removeBaseLink(entry)
 	s.retainReplacedInode(node)

@@ -9,13 +9,14 @@ import (
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 )
 
 // The output replaces a changed file, which separates it from the hard links that the tree lacks. So the first change of its contents
 // searches the live bases for them. See journal/live-base.md.
 
-// linkSearch has the true paths of a file's hard links.
-type linkSearch struct {
+// searchResult has the true paths of a file.
+type searchResult struct {
 	truePaths []string
 	err       error
 }
@@ -33,19 +34,16 @@ func (s *Server) findHardLinks(c *call, node *inode) error {
 		return nil
 	}
 	tops := s.tree.listBaseTops()
-	if c.base.linkSearch == nil {
-		s.startLinkSearch(c, unseen, tops)
-		return errDeferred
-	}
-	if err := c.base.linkSearch.err; err != nil {
-		return convertBaseError(err)
+	truePaths, err := s.searchBase(c, tops, livebase.Search{TruePath: string(unseen.File.Path), Inode: unseen.File.Inode, LinkCount: int(unseen.LinkCount)})
+	if err != nil {
+		return err
 	}
 	unreachedCount := unseen.LinkCount
-	for _, truePath := range c.base.linkSearch.truePaths {
+	for _, truePath := range truePaths {
 		// A hard link that a transfer has created must keep the old contents.
 		isReached, err := true, error(nil)
 		if !dirformat.IsTransferName(path.Base(truePath)) {
-			isReached, err = s.lookUpTruePath(c, tops, truePath)
+			_, isReached, err = s.lookUpTruePath(c, tops, truePath)
 		}
 		if errors.Is(err, errDeferred) && c.base.pendingCount == 0 {
 			return err // It waits for a recall, and must not wait for anything else.
@@ -61,19 +59,27 @@ func (s *Server) findHardLinks(c *call, node *inode) error {
 	return nil
 }
 
-func (s *Server) startLinkSearch(c *call, unseen *jobfspb.UnseenLinks, tops []*inode) {
+// searchBase returns the result of search below tops for c, or errDeferred.
+func (s *Server) searchBase(c *call, tops []*inode, search livebase.Search) ([]string, error) {
+	if result, isDone := c.base.searches[search]; isDone {
+		return result.truePaths, convertBaseError(result.err)
+	}
+	if c.base.searches == nil {
+		c.base.searches = map[livebase.Search]searchResult{}
+	}
 	var directories []string
 	for _, top := range tops {
 		directories = append(directories, top.base.getPath())
 	}
 	c.base.pendingCount++
 	go func() {
-		truePaths, err := s.config.Base.FindHardLinks(s.ctx, string(unseen.File.Path), unseen.File.Inode, int(unseen.LinkCount), directories)
+		truePaths, err := s.config.Base.FindPaths(s.ctx, search, directories)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		c.base.linkSearch = &linkSearch{truePaths, err}
+		c.base.searches[search] = searchResult{truePaths, err}
 		s.finishBaseTask(c)
 	}()
+	return nil, errDeferred
 }
 
 // listBaseTops returns the directories with a base whose parent has none. An inner one precedes an outer one.
@@ -85,26 +91,24 @@ func (t *tree) listBaseTops() []*inode {
 	return tops
 }
 
-// lookUpTruePath adds the base links on the way to truePath. isReached means that the job has that entry, or has removed or replaced it.
-func (s *Server) lookUpTruePath(c *call, tops []*inode, truePath string) (isReached bool, err error) {
+// lookUpTruePath adds the base links on the way to truePath, and returns its inode or nil. isReached means that the job has that entry, or has removed or replaced it.
+func (s *Server) lookUpTruePath(c *call, tops []*inode, truePath string) (node *inode, isReached bool, err error) {
 	index := slices.IndexFunc(tops, func(top *inode) bool { return pathname.IsWithin(truePath, top.base.getPath()) })
 	if index < 0 {
-		return false, nil
+		return nil, false, nil
 	}
-	node := tops[index]
-	for name := range strings.SplitSeq(strings.TrimPrefix(truePath, node.base.getPath()+"/"), "/") {
-		if node.children == nil {
-			return true, nil
-		} else if node.base == nil {
-			return false, nil
+	node = tops[index]
+	for name := range strings.FieldsFuncSeq(strings.TrimPrefix(truePath, node.base.getPath()), func(character rune) bool { return character == '/' }) {
+		if node.children == nil || node.base == nil {
+			return nil, node.children == nil, nil
 		} else if err := s.updateBaseEntry(c, node, name); err != nil {
-			return false, err
+			return nil, false, err
 		}
 		entry := node.children.byName[name]
 		if entry == nil {
-			return true, nil
+			return nil, true, nil
 		}
 		node = entry.child
 	}
-	return true, nil
+	return node, true, nil
 }

@@ -138,6 +138,12 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 	if node.getSharing().isSuperseded && (open.IsWritable || open.Truncate) {
 		return guestError(unix.ESTALE) // The kernel resolves the path again.
 	}
+	// The kernel repeats an open after ESTALE, but not the fstat with which opendir follows it.
+	if node.children != nil && node.isBaseOnly() {
+		if err := s.updateBaseAttributes(c, node); err != nil {
+			return err
+		}
+	}
 	if !open.Truncate || !dirformat.IsRegular(node.mode) {
 		if err := s.holdBaseFile(c, node); err != nil {
 			return err

@@ -224,7 +224,7 @@ func (s *Server) dispatchCall(c *call) error {
 		go s.serveUsage(c)
 		return errDeferred
 	default:
-		return s.dispatchInodeCall(c)
+		return s.dispatchWithLostDirectories(c)
 	}
 	return nil
 }

@@ -104,6 +104,8 @@ type tree struct {
 	baseHardLinks map[uint64]*inode
 	// nestedBases has the inodes that had a base when the server started, and whose directory had none.
 	nestedBases []*inode
+	// lostDirectories is not saved.
+	lostDirectories lostDirectories
 }
 
 // newTree returns a tree that holds only the root directory.

@@ -2,6 +2,7 @@ package jobfs
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path"
@@ -340,7 +341,7 @@ func (t *tree) findDirectory(jobPath string) *inode {
 
 // addBaseLink adds what the base has at name. It changes no time.
 func (t *tree) addBaseLink(directory *inode, name string, status *livebase.Status) *link {
-	node := t.baseHardLinks[computeHardLinkKey(status)]
+	node := cmp.Or(t.baseHardLinks[computeHardLinkKey(status)], t.takeLostDirectory(status))
 	if node == nil {
 		node = t.createInode(status.Mode, status.SymlinkTarget, 0)
 		node.base = &baseState{}
@@ -368,7 +369,13 @@ func (t *tree) removeBaseLink(entry *link) {
 // canRepresent reports whether status is a version of the file that n stands for. n has a base.
 func (n *inode) canRepresent(status *livebase.Status) bool {
 	return status != nil && (n.mode^status.Mode)&unix.S_IFMT == 0 && bytes.Equal(n.symlinkTarget, status.SymlinkTarget) &&
-		(n.children != nil || isSameBaseFile(n.base.reference, status) && (!n.isRunningProgram() || hasVersion(status, n.describeVersion())))
+		(n.isIdentifiedByPath() || isSameBaseFile(n.base.reference, status) && (!n.isRunningProgram() || hasVersion(status, n.describeVersion())))
+}
+
+// isIdentifiedByPath reports whether n is a directory that stands for whichever the base has at its path. It is one
+// with state of the job, or one that this server has not looked up yet.
+func (n *inode) isIdentifiedByPath() bool {
+	return n.children != nil && (!n.isBaseOnly() || n.links[0].baseSequence == 0 || len(n.children.whiteouts) > 0)
 }
 
 // applyStatus gives node the attributes of the base's file at truePath. An imported directory takes only the time of a new change.

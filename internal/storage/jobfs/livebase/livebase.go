@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/pathname"
@@ -40,7 +41,7 @@ type Status struct {
 	// Mode may have dirformat.ModeRestrictions.
 	Mode, GroupID, LinkCount uint32
 	Inode, Size              uint64
-	// BirthTime is 0 if the file system has none.
+	// BirthTime tells the file from an earlier one with its Inode. On NFS it is a hash of the file handle. It is 0 if the file system has none.
 	BirthTime, AccessTime, ModificationTime, ChangeTime int64
 	SymlinkTarget                                       []byte
 }
@@ -57,8 +58,8 @@ type Reader struct {
 	// heldDirectory is the result of HoldDirectory for heldPath, or nil.
 	heldDirectory *os.File
 	heldPath      string
-	// isKernelDevice caches the result of isKernelFile, because statfs is a round trip on a network file system.
-	isKernelDevice map[[3]uint64]bool
+	// fileSystemTypes caches the result of getFileSystemType, because statfs is a round trip on a network file system.
+	fileSystemTypes map[[3]uint64]int64
 
 	listings listingCache
 }
@@ -69,7 +70,7 @@ func NewReader(config Config) *Reader {
 	if HasOneIdentity() {
 		fileOwnerID = uint32(os.Geteuid())
 	}
-	return &Reader{config: config, fileOwnerID: fileOwnerID, threads: newThreadPool(config), isKernelDevice: map[[3]uint64]bool{}}
+	return &Reader{config: config, fileOwnerID: fileOwnerID, threads: newThreadPool(config), fileSystemTypes: map[[3]uint64]int64{}}
 }
 
 // HoldDirectory makes the paths in directory follow it through later renames, as a process's current directory does.
@@ -262,11 +263,16 @@ func (r *Reader) describeFile(descriptor int) (*Status, error) {
 		Mode: uint32(found.Mode), GroupID: found.Gid, LinkCount: found.Nlink, Inode: found.Ino, Size: min(found.Size, dirformat.MaxFileSize),
 		AccessTime: encodeTime(found.Atime), ModificationTime: encodeTime(found.Mtime), ChangeTime: encodeTime(found.Ctime),
 	}
-	if found.Mask&unix.STATX_BTIME != 0 {
-		status.BirthTime = encodeTime(found.Btime)
-	}
-	if isKernel, err := r.isKernelFile(descriptor, &found); isKernel || err != nil {
+	switch fileSystemType, err := r.getFileSystemType(descriptor, &found); {
+	case err != nil || kernelFileSystems[fileSystemType]:
 		return nil, err
+	case fileSystemType == unix.NFS_SUPER_MAGIC:
+		// Few clients report a birth time, and a server reuses an inode number at once, but with another handle.
+		if handle, _, err := unix.NameToHandleAt(descriptor, "", unix.AT_EMPTY_PATH); err == nil {
+			status.BirthTime = int64(xxh3.Hash(handle.Bytes()))
+		}
+	case found.Mask&unix.STATX_BTIME != 0:
+		status.BirthTime = encodeTime(found.Btime)
 	}
 	switch status.Mode & unix.S_IFMT {
 	case unix.S_IFLNK:
@@ -289,22 +295,22 @@ func encodeTime(instant unix.StatxTimestamp) int64 {
 	return *dirformat.EncodeTime(time.Unix(instant.Sec, int64(instant.Nsec)))
 }
 
-func (r *Reader) isKernelFile(descriptor int, found *unix.Statx_t) (bool, error) {
+func (r *Reader) getFileSystemType(descriptor int, found *unix.Statx_t) (int64, error) {
 	key := [3]uint64{uint64(found.Dev_major), uint64(found.Dev_minor), found.Mnt_id}
 	r.mu.Lock()
-	isKernel, isKnown := r.isKernelDevice[key]
+	fileSystemType, isKnown := r.fileSystemTypes[key]
 	r.mu.Unlock()
 	if isKnown {
-		return isKernel, nil
+		return fileSystemType, nil
 	}
 	var fileSystem unix.Statfs_t
 	if err := unix.Fstatfs(descriptor, &fileSystem); err != nil {
-		return false, err
+		return 0, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.isKernelDevice[key] = kernelFileSystems[fileSystem.Type]
-	return r.isKernelDevice[key], nil
+	r.fileSystemTypes[key] = fileSystem.Type
+	return fileSystem.Type, nil
 }
 
 func checkAccess(descriptor int, access uint32) error {

@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// maxSearchedEntryCount bounds the directory entries among which FindHardLinks searches, and the size of its cache.
+	// maxSearchedEntryCount bounds the directory entries among which FindPaths searches, and the size of its cache.
 	maxSearchedEntryCount = 1_000_000
+	// maxEntryCountForDirectory is that bound for a directory, which has more often been removed than renamed.
+	maxEntryCountForDirectory = 100_000
 	// listingLifetimeFactor is how many times longer the cache lasts than it took to fill.
 	listingLifetimeFactor = 10
 )
@@ -37,9 +39,20 @@ type listingCache struct {
 	expiry     time.Time
 }
 
-// FindHardLinks returns the paths of the file with inode that are at or below tops, until it has linkCount. It searches outward from
-// truePath, which is or was one of them, and skips other file systems and what the owner cannot list.
-func (r *Reader) FindHardLinks(ctx context.Context, truePath string, inode uint64, linkCount int, tops []string) ([]string, error) {
+// Search describes a regular file or a directory with LinkCount paths. TruePath is or was one of them.
+type Search struct {
+	TruePath    string
+	Inode       uint64
+	LinkCount   int
+	IsDirectory bool
+}
+
+// FindPaths returns those paths of a file that are below tops. It searches outward from search.TruePath, and skips other file systems and what the owner cannot list.
+func (r *Reader) FindPaths(ctx context.Context, search Search, tops []string) ([]string, error) {
+	truePath, maxEntryCount := search.TruePath, maxSearchedEntryCount
+	if search.IsDirectory {
+		maxEntryCount = maxEntryCountForDirectory
+	}
 	var starts []string
 	for directory := path.Dir(truePath); directory != "/"; directory = path.Dir(directory) {
 		if slices.ContainsFunc(tops, func(top string) bool { return pathname.IsWithin(directory, top) }) {
@@ -50,12 +63,12 @@ func (r *Reader) FindHardLinks(ctx context.Context, truePath string, inode uint6
 		cache := &r.listings
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
-		if now := time.Now(); now.After(cache.expiry) || cache.entryCount >= 2*maxSearchedEntryCount {
+		if now := time.Now(); search.IsDirectory || now.After(cache.expiry) || cache.entryCount >= 2*maxSearchedEntryCount {
 			cache.byPath, cache.entryCount, cache.expiry = map[string]*listing{}, 0, now
 		}
 		device, entryCount, isVisited := r.getListing(path.Dir(truePath)).device, 0, map[string]bool{}
 		for _, start := range slices.Concat(starts, tops) {
-			for pending := []string{start}; len(pending) > 0 && len(truePaths) < linkCount && entryCount < maxSearchedEntryCount && ctx.Err() == nil; pending = pending[1:] {
+			for pending := []string{start}; len(pending) > 0 && len(truePaths) < search.LinkCount && entryCount < maxEntryCount && ctx.Err() == nil; pending = pending[1:] {
 				directory := pending[0]
 				if isVisited[directory] {
 					continue
@@ -64,7 +77,7 @@ func (r *Reader) FindHardLinks(ctx context.Context, truePath string, inode uint6
 				if listed := r.getListing(directory); listed.device == device || device == 0 {
 					entryCount += listed.entryCount
 					pending = append(pending, listed.subdirectories...)
-					for _, name := range listed.namesByInode[inode] {
+					for _, name := range listed.namesByInode[search.Inode] {
 						truePaths = append(truePaths, path.Join(directory, name))
 					}
 				}
@@ -111,9 +124,7 @@ func (r *Reader) readListing(directory string) *listing {
 			if listed.entryCount++; kind == unix.DT_DIR || kind == unix.DT_UNKNOWN {
 				listed.subdirectories = append(listed.subdirectories, path.Join(directory, name))
 			}
-			if kind == unix.DT_REG || kind == unix.DT_UNKNOWN {
-				listed.namesByInode[inode] = append(listed.namesByInode[inode], name)
-			}
+			listed.namesByInode[inode] = append(listed.namesByInode[inode], name)
 		}
 	}
 	return listed
