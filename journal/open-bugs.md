@@ -8,6 +8,7 @@ The README's known issues give the trigger, effect and test of each expected fai
 |---|---|
 | `changed-directory-ignores-host-rename` | The job's records are keyed by path: [live bases](live-base.md#directories-that-the-host-renames) |
 | An uploaded root, or a run directory outside a live base, that the host replaces | Its mount point is the host's own directory entry, so the mount detaches. That is detected, and the job restarts: [roots](roots.md) |
+| `pipe-keeps-rolled-back-number` | A pipe cannot be both prompt and exact. The exact default was built, and stalled programs that wait for a line: [the options](redirected-output.md#the-default-for-a-pipe) |
 | Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
 | [static-blocked-vfork-fails-job](blocked-vfork.md), `held-named-pipe-fails-job` | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
 | A reset of a stream between ranks restarts the job | Linux discards its unsent bytes: [resumable connections](resumable-connections.md) |

@@ -18,18 +18,20 @@ const (
 
 var allStreams = []gangpb.LogStream{gangpb.LogStream_LOG_STREAM_STDOUT, gangpb.LogStream_LOG_STREAM_STDERR}
 
-// listHeldStreams returns the streams whose lines wait for their checkpoint. By default these are pipes and sockets: unlike
-// a file, they cannot be corrected after a restart, and unlike at a terminal, nobody reads the message about it.
+// listHeldStreams returns the streams whose lines wait for their checkpoint: all with the flag, and with the variable only
+// pipes and sockets, which cannot be corrected after a restart.
+//
+// Both are off by default. They make a pipe exact, but delay a large job's lines by up to an interval, which stalls any program
+// that waits for one. Turn them on if a program consumes numbers that a replay can change. See journal/redirected-output.md.
 func (a *application) listHeldStreams(flagValue string) ([]gangpb.LogStream, error) {
-	if value := cmp.Or(flagValue, os.Getenv(savedOutputVariable)); value != "" {
-		isHeld, err := strconv.ParseBool(value)
-		if err != nil {
-			return nil, usageError{fmt.Errorf("--%s or %s is %q, expected true or false", savedOutputFlag, savedOutputVariable, value)}
-		}
-		if isHeld {
-			return allStreams, nil
-		}
+	value := cmp.Or(flagValue, os.Getenv(savedOutputVariable), "false")
+	switch isHeld, err := strconv.ParseBool(value); {
+	case err != nil:
+		return nil, usageError{fmt.Errorf("--%s or %s is %q, expected true or false", savedOutputFlag, savedOutputVariable, value)}
+	case !isHeld:
 		return nil, nil
+	case flagValue != "":
+		return allStreams, nil
 	}
 	var streams []gangpb.LogStream
 	for index, writer := range []io.Writer{a.stdout, a.stderr} {

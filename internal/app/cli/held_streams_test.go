@@ -9,7 +9,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-func TestOnlyPipesAreHeldByDefault(t *testing.T) {
+func TestVariableHoldsOnlyPipes(t *testing.T) {
 	reader, pipe, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
@@ -27,10 +27,10 @@ func TestOnlyPipesAreHeldByDefault(t *testing.T) {
 		expected       []gangpb.LogStream
 		isError        bool
 	}{
-		"files":              {stdout: file, stderr: file},
-		"output pipe":        {stdout: pipe, stderr: file, expected: allStreams[:1]},
-		"error pipe":         {stdout: file, stderr: pipe, expected: allStreams[1:]},
-		"variable":           {stdout: pipe, stderr: pipe, variable: "0"},
+		"files":              {stdout: file, stderr: file, variable: "1"},
+		"output pipe":        {stdout: pipe, stderr: file, variable: "1", expected: allStreams[:1]},
+		"error pipe":         {stdout: file, stderr: pipe, variable: "true", expected: allStreams[1:]},
+		"default":            {stdout: pipe, stderr: pipe},
 		"flag over variable": {stdout: file, stderr: file, flag: "true", variable: "0", expected: allStreams},
 		"invalid variable":   {stdout: pipe, stderr: pipe, variable: "never", isError: true},
 	} {

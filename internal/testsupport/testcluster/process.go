@@ -61,8 +61,7 @@ func (c *Cluster) ConfineCommand(words ...string) []string {
 func (c *Cluster) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	words := c.ConfineCommand(append([]string{c.Binary}, arguments...)...)
 	command := exec.CommandContext(ctx, words[0], words[1:]...)
-	// A test disturbs a job after it has read a line, which a restart could not roll back if the line had waited for its checkpoint.
-	command.Env = slices.Concat(os.Environ(), []string{"GANG_SAVED_OUTPUT=false"}, c.Environment, []string{"GANG_CONFIG=" + c.GetConfigPath()})
+	command.Env = slices.Concat(os.Environ(), c.Environment, []string{"GANG_CONFIG=" + c.GetConfigPath()})
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = terminateTimeout
 	return command
