@@ -97,3 +97,8 @@ A fourth pass (model-labelled) read the changes from 5568a24 to 0f9ad27.
 | `TestBrokenBuildsAreCaught`, "restart after a short pause" | Groups the pattern's alternatives; the defect also skips the pause | Stricter; as strict |
 | `directory/rename-between-roots`, `usage.txtar`, `TestSecondMPIProgramWorksOrNamesSteps`, the fixtures of the leader, manager and signals | Follow new names, fields and roots | As strict |
 | `leads/cwd-renamed-into-other-root`, `leads/mremap-fails-after-checkpoint`, `leads/nonblocking-pipe-reader-gets-no-data`, `TestHomeDirectoryIsWritableAndSaved`, `TestRandomLinkScriptsMatchAPlainDirectory`, the VM's round trips | More cases or modes | Stricter |
+
+Repairs of the fourth pass: the simulation runs each seed with and without the wait, so the old workload is whole again. `TestCampaignWithDefaults` runs the faults of hosts and links with the default wait,
+and adds a lossy link, a slow link and a hung disk. Its first version ended a gray fault before the quarantine, and failed 2 of 20 runs on restarts that the quarantine caused.
+
+`clients/pipe-gets-only-saved-lines` assumed that no cut follows a printed line, which early cuts exclude. It now repeats a round until a line is rolled back, requests no checkpoint, and compares the whole output.

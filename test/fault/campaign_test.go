@@ -66,7 +66,11 @@ func TestCampaign(t *testing.T) {
 		}
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			report := runRound(t, gangPath, seed, shapes, hasLimitedLinks)
+			c := startCluster(t, gangPath, seed, shapes)
+			if hasLimitedLinks {
+				c.limitLinks()
+			}
+			report := c.runRound(seed, *roundFaultsFlag)
 			requireNoViolations(t, report)
 			t.Logf("\n%v", report)
 			mu.Lock()
@@ -76,11 +80,11 @@ func TestCampaign(t *testing.T) {
 	}
 }
 
-// getFaultKind returns an element of an endless sequence of shuffled cycles. A cycle has each kind that matches pattern
+// getFaultKind returns an element of an endless sequence of shuffled cycles. A cycle has each of candidates that matches pattern
 // once, and then the repetitions that the weights demand.
-func getFaultKind(pattern string, position int) faultKind {
+func getFaultKind(candidates []faultKind, pattern string, position int) faultKind {
 	var kinds, repetitions []faultKind
-	for _, kind := range faultKinds {
+	for _, kind := range candidates {
 		if regexp.MustCompile(pattern).MatchString(kind.name) {
 			kinds, repetitions = append(kinds, kind), append(repetitions, slices.Repeat([]faultKind{kind}, kind.weight-1)...)
 		}
@@ -104,18 +108,14 @@ func TestDefaultRoundsHaveEveryKind(t *testing.T) {
 	const defaultRoundCount = 2
 	counts := map[string]int{}
 	for position := range defaultRoundCount * defaultRoundFaultCount {
-		counts[getFaultKind("", position).name]++
+		counts[getFaultKind(faultKinds, "", position).name]++
 	}
 	if len(counts) != len(faultKinds) || counts["crash at a step"] < 7 {
 		t.Errorf("the rounds have the faults %v, expected all %d kinds and 7 crashes at a step", counts, len(faultKinds))
 	}
 }
 
-func runRound(t *testing.T, gangPath string, seed uint64, shapes []Shape, hasLimitedLinks bool) *Report {
-	c := startCluster(t, gangPath, seed, shapes)
-	if hasLimitedLinks {
-		c.limitLinks()
-	}
+func (c *cluster) runRound(seed uint64, faultCount int) *Report {
 	shapes, random := c.shapes, rand.New(rand.NewPCG(seed, 1))
 	if *lightFlag {
 		shapes, random = shapes[:2], nil
@@ -124,9 +124,9 @@ func runRound(t *testing.T, gangPath string, seed uint64, shapes []Shape, hasLim
 
 	// Rounds with consecutive seeds continue one sequence of faults.
 	var kinds, operations []string
-	for index := range *roundFaultsFlag {
-		position := int(seed-1)**roundFaultsFlag + index
-		kinds = append(kinds, getFaultKind(getKindPattern(), position).name)
+	for index := range faultCount {
+		position := int(seed-1)*faultCount + index
+		kinds = append(kinds, getFaultKind(c.faultKinds, getKindPattern(), position).name)
 		c.injectPlannedFault(position)
 		if !*lightFlag {
 			operations = append(operations, roundOperations[index%len(roundOperations)])
@@ -159,7 +159,7 @@ func (c *cluster) startLoad(shapes []Shape, random *rand.Rand) (stop func() *Rep
 // injectPlannedFault repeats a fault of the sequence until it has taken place. Its random parameters depend only
 // on position, so neither a repetition nor the timing changes those of any fault.
 func (c *cluster) injectPlannedFault(position int) {
-	kind := getFaultKind(getKindPattern(), position)
+	kind := getFaultKind(c.faultKinds, getKindPattern(), position)
 	if kind.destroysCopies {
 		requireSuccess(c.t, waitUntil("the end of the jobs with a corrupted copy", c.mayDestroyCopies))
 	}

@@ -51,6 +51,7 @@ type cluster struct {
 	history                    *History
 	workload                   *Workload
 	shapes                     []Shape
+	faultKinds                 []faultKind
 	// random draws the parameters of a fault. placementRandom draws what depends on the jobs that run at that time.
 	random, placementRandom *rand.Rand
 
@@ -79,7 +80,7 @@ func startCluster(t *testing.T, gangPath string, seed uint64, shapes []Shape) *c
 func startClusterWithWait(t *testing.T, gangPath string, seed uint64, shapes []Shape, evictionTimeout time.Duration) *cluster {
 	number := lastClusterNumber.Add(1)
 	c := &cluster{t: t, name: fmt.Sprintf("cluster%d", number), gangPath: gangPath, random: rand.New(rand.NewPCG(seed, 0)), lastSteps: map[int]Record{}}
-	c.evictionTimeout = evictionTimeout
+	c.evictionTimeout, c.faultKinds = evictionTimeout, faultKinds
 	c.placementRandom = rand.New(rand.NewPCG(0, seed))
 	stepperPath, shapes := prepareShapes(t, shapes)
 	c.directory, c.shapes = getSharedPath(c.name), shapes

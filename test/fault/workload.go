@@ -31,6 +31,8 @@ type Workload struct {
 	Client  *client.Client
 	// GangPath and StepperPath are executables. Directory receives a directory for each job.
 	GangPath, StepperPath, Directory string
+	// HoldsOutput sets --saved-output. Otherwise lines are printed at once, and their replay must be skipped.
+	HoldsOutput bool
 
 	lastJobNumber atomic.Int64
 	// submissionMu is held while submissions are paused.
@@ -67,7 +69,7 @@ func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
 	command := exec.CommandContext(ctx, w.GangPath, append([]string{
 		"run", "--config", w.Client.GetConfigPath(), "--name", name, "-n", strconv.Itoa(shape.RankCount), "--memory-per-rank", "128MiB",
 		"--ranks-per-vm", strconv.Itoa(max(shape.RanksPerVM, 1)), "--checkpoint-interval", shape.Interval.String(), "--mitigation", shape.getMitigation(),
-		"--saved-output=false", "--", w.StepperPath,
+		"--saved-output=" + strconv.FormatBool(w.HoldsOutput), "--", w.StepperPath,
 	}, shape.formatArguments(number)...)...)
 	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr
 	exit := &Exit{Job: number, Expected: shape.Expected}

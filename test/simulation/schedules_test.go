@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	scheduleCount = flag.Uint64("schedules", 2000, "number of schedules, with seeds from 1")
+	scheduleCount = flag.Uint64("schedules", 2000, "number of schedules, with seeds from 1; each runs with and without the wait for an eviction")
 	singleSeed    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its whole trace")
 )
 
@@ -64,17 +64,18 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
-// runCampaign runs the seeds from 1 to lastSeed, or until maxFailureCount have failed.
+// runCampaign runs the seeds from 1 to lastSeed with both eviction timeouts, or until maxFailureCount have failed.
 func runCampaign(lastSeed uint64) (counts map[string]int, failedSeeds []uint64) {
 	// The live heap is tiny, so the default setting would collect all the time.
 	defer debug.SetGCPercent(debug.SetGCPercent(1600))
 	counts = map[string]int{}
 	var mu sync.Mutex
-	var seeds atomic.Uint64
+	var numbers atomic.Uint64
 	var tasks sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		tasks.Go(func() {
-			for seed := seeds.Add(1); seed <= lastSeed; seed = seeds.Add(1) {
+			for number := numbers.Add(1); number <= 2*lastSeed; number = numbers.Add(1) {
+				seed := (number+1)/2 + (number+1)%2*otherWaitOffset
 				s := runSchedule(seed, false)
 				mu.Lock()
 				for kind, count := range s.counts {
@@ -84,7 +85,7 @@ func runCampaign(lastSeed uint64) (counts map[string]int, failedSeeds []uint64) 
 					failedSeeds = append(failedSeeds, seed)
 				}
 				if len(failedSeeds) >= maxFailureCount {
-					seeds.Store(lastSeed)
+					numbers.Store(2 * lastSeed)
 				}
 				mu.Unlock()
 			}

@@ -125,9 +125,12 @@ func runSchedule(seed uint64, isTracing bool) *simulation {
 	return s
 }
 
+// otherWaitOffset, added to a seed, selects the same schedule with the other eviction timeout.
+const otherWaitOffset = 1_000_000_000
+
 func newSchedule(seed uint64, isTracing bool) *simulation {
 	evictionTimeouts := [...]time.Duration{liveness.DefaultEvictionTimeout, noWait}
-	s := newSimulation(seed, 3, evictionTimeouts[seed%2], isTracing)
+	s := newSimulation(seed%otherWaitOffset, 3, evictionTimeouts[(seed+seed/otherWaitOffset)%2], isTracing)
 	for _, h := range s.hosts {
 		h.lacksStaging = s.drawBool(0.1)
 	}
