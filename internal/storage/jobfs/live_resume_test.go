@@ -210,3 +210,15 @@ func TestResumeWithAnUnreadableOriginalFailsByName(t *testing.T) {
 		t.Fatalf("error %v, expected ErrBaseChanged with the path", err)
 	}
 }
+
+func TestAppendUndoesTheModeOfARestoredInput(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"log": "old\n"})
+	j := startLiveJob(t, base)
+	resume := j.saveResumePoint()
+	for _, script := range []string{"rm log", "chmod 600 log"} {
+		j.runAndWriteOutput(t, script, false)
+		resume()
+	}
+	j.runAndWriteOutput(t, "echo more >>log", true)
+	expectTree(t, base, map[string]string{"log": `644 "old\nmore\n"`})
+}

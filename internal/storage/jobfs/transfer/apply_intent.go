@@ -64,6 +64,10 @@ func (a *applier) planEntry(entry *jobfspb.Entry) {
 	existing := a.statWithoutLinks(name)
 	kind := a.selectOrigin(entry, name, existing)
 	a.planAppend(entry, existing)
+	if input := entry.ReplacedInput; entry.IsRestoredInput && input != nil && entry.Mode != input.Mode {
+		// A later append keeps this file, and must undo its mode.
+		a.record.addUpdate(&jobfspb.Record_Update{Input: input, Mode: entry.Mode, GroupId: input.GroupId, ModificationTime: input.ModificationTime})
+	}
 	switch {
 	case existing == nil:
 	case existing.IsDir() && dirformat.IsDirectory(entry.Mode):
