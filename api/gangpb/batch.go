@@ -11,7 +11,7 @@ func (x *JobSpec) IsPinned() bool { return x.GetHost() != "" && !x.GetMayLeaveHo
 // RestartsAfterFault is false for a batch job that fails with its host.
 func (x *JobSpec) RestartsAfterFault() bool { return !x.IsBatch() || x.GetRequeues() }
 
-// HasStdin reports whether rank 0 reads its standard input from the job's log. That of a batch job is the uploaded one, or empty.
+// HasStdin reports whether rank 0 has its standard input in the job's log. That of a batch job is the uploaded one, or empty.
 func (x *JobSpec) HasStdin() bool { return x.GetForwardStdin() || x.IsBatch() }
 
 // FormatRank returns how a message names a rank.

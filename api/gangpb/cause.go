@@ -54,6 +54,7 @@ const (
 	CauseCanceled         = CauseKind_CAUSE_KIND_CANCELED
 	CauseRefused          = CauseKind_CAUSE_KIND_REFUSED
 	CauseRestartLimit     = CauseKind_CAUSE_KIND_RESTART_LIMIT
+	CauseRootReplaced     = CauseKind_CAUSE_KIND_ROOT_REPLACED
 	CauseSignalMissed     = CauseKind_CAUSE_KIND_SIGNAL_MISSED
 	CauseUploadTimeout    = CauseKind_CAUSE_KIND_UPLOAD_TIMEOUT
 )

@@ -88,7 +88,7 @@ func TestConnections(t *testing.T) {
 	t.Run("SurviveAMoveAndAreResetByACrash", func(t *testing.T) { checkMoveAndCrash(t, cluster) })
 	t.Run("MessagesFollowTheirFilesAndNoCrash", func(t *testing.T) { checkMessageOrder(t, cluster) })
 	t.Run("LastMessagesFollowTheirFiles", func(t *testing.T) {
-		for _, flags := range [][]string{{"run", "-n", "2"}, {"run", "--publish", "."}} {
+		for _, flags := range [][]string{{"run", "-n", "2"}, {"run", "--publish", "."}, {"batch"}} {
 			checkLastMessages(t, cluster, flags)
 		}
 	})

@@ -88,6 +88,8 @@ func (j *job) failsAtFault(cause *gangpb.Cause) bool {
 	switch spec := j.GetSpec(); {
 	case j.GetCheckpoint().IsOutput():
 		return true // Its files are published, and no checkpoint of its ranks goes with them.
+	case cause.GetKind() == gangpb.CauseRootReplaced:
+		return false // Its host is sound, and only a restart gives the right result.
 	case spec.IsPinned():
 		return !spec.RestartsAfterFault() || cause.GetMissingPath() != ""
 	default:

@@ -3,20 +3,32 @@ package rank
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/gang-cluster/gang/guest"
+	"github.com/gang-cluster/gang/internal/base/cadence"
 	"github.com/gang-cluster/gang/internal/host/guestenv"
-	"github.com/gang-cluster/gang/internal/host/zone"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 )
 
 // A batch job is one rank whose processes are in the commodity zone, and that has none of MPI's settings.
+
+const (
+	batchStdinName     = "stdin"
+	mountCheckInterval = 2 * time.Second
+)
 
 // resourceGroup is the processes of one rank: a *zone.Slot or a *zone.BatchGroup.
 type resourceGroup interface {
@@ -48,15 +60,58 @@ func (r *Rank) configureBatchSandbox(config *sandbox.Config) {
 
 func (r *Rank) buildBatchCommand(m *member) sandbox.Command {
 	spec := r.getSpec()
-	return guestenv.BuildCommand(spec, spec.Programs[0], guestenv.MergeEnvironment(guest.BuildEnvironment(0), spec.Environment), m.channels.listGuestFiles())
+	// The setting that makes Open MPI depend on the agent would keep its own launcher from working.
+	defaults := slices.DeleteFunc(guest.BuildEnvironment(0), func(entry string) bool { return strings.HasPrefix(entry, "PMIX_") })
+	files := m.channels.listGuestFiles()[:pmiDescriptor]
+	command := guestenv.BuildCommand(spec, spec.Programs[0], guestenv.MergeEnvironment(defaults, spec.Environment), files)
+	command.StdinPath = os.DevNull
+	if _, err := os.Stat(r.getBatchStdinPath()); err == nil {
+		command.StdinPath = path.Join(guest.LibraryDirectory, batchStdinName)
+	}
+	return command
+}
+
+func (r *Rank) getBatchStdinPath() string {
+	return filepath.Join(r.getLibraryDirectory(), batchStdinName)
+}
+
+// installBatchStdin writes the job's standard input, unless it is empty, to a file, in which the command can seek.
+func (r *Rank) installBatchStdin(ctx context.Context) error {
+	data, err := r.group.shared.readStdin(ctx, 0, nil)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	file, err := os.Create(r.getBatchStdinPath())
+	if err != nil {
+		return err
+	}
+	for offset := uint64(0); err == nil && len(data) > 0; {
+		if _, err = file.Write(data); err == nil {
+			offset += uint64(len(data))
+			data, err = r.group.shared.readStdin(ctx, offset, nil)
+		}
+	}
+	return errors.Join(err, file.Chmod(0o444), file.Close())
+}
+
+// watchMounts finds a lost mount early, because the job has no cut that would.
+func (r *Rank) watchMounts(machine *vm.VM) {
+	for {
+		select {
+		case <-cadence.After(mountCheckInterval):
+		case <-r.exited:
+			return
+		}
+		if r.checkLostMount(machine.FindLostMount()) != nil {
+			return
+		}
+	}
 }
 
 // describeBatchExit completes exit, which has the status of the main process.
 func (r *Rank) describeBatchExit(m *member, exit *workerpb.RankExit, leftovers sandbox.Leftovers) {
 	exit.Description += fmt.Sprintf(" after %v of CPU time", m.processes.GetCPUTime().Round(time.Millisecond))
 	switch limit := r.getSpec().BatchMemoryBytes; {
-	case leftovers.LostMount != "":
-		exit.Code, exit.Description = 1, fmt.Sprintf("may have read other files than its own, because %s was renamed, replaced or removed on the host", leftovers.LostMount)
 	case leftovers.Failure != "":
 		exit.Code, exit.Description = 1, leftovers.Failure
 	case m.wasOOMKilledLocked() && limit > 0:
@@ -95,5 +150,3 @@ func (c pacedConn) Read(buffer []byte) (int, error) {
 	c.group.AdmitIO(length)
 	return length, err
 }
-
-var _ resourceGroup = (*zone.BatchGroup)(nil)

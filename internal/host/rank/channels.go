@@ -97,7 +97,7 @@ func (r *Rank) findPMISocket(name string) vm.FileID {
 // startInput feeds rank 0's standard input, and ends that of any other rank.
 func (r *Rank) startInput(ctx context.Context, rank int, c *channels, wasReadable bool) error {
 	stdin := c.stdin
-	if rank != 0 || !r.getSpec().HasStdin() {
+	if rank != 0 || !r.getSpec().ForwardStdin || r.getSpec().IsBatch() {
 		return stdin.end()
 	}
 	// The log is saved after the ranks, so it has whatever made the pipe readable.

@@ -23,7 +23,7 @@ func (r *Rank) waitForExit(machine *vm.VM) {
 		return
 	}
 	r.endpoint.MarkExited()
-	if exit != nil && !r.getSpec().IsBatch() && r.checkLostMount(machine.GetLeftovers().LostMount) != nil {
+	if exit != nil && r.checkLostMount(machine.GetLeftovers().LostMount) != nil {
 		r.recordExit(nil)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
@@ -47,11 +48,10 @@ func (r *Rank) checkLostMount(path string) error {
 		return nil
 	}
 	err := fmt.Errorf("%s was renamed, replaced or removed on the host, which detached the job's version", path)
-	if r.getSpec().IsBatch() { // It runs to its end, and fails then.
-		return stepfailure.New(workerpb.Fatal, err)
-	}
-	r.group.reportBroken(err)
-	return stepfailure.New(workerpb.Broken, err)
+	failure := stepfailure.New(workerpb.Broken, fmt.Errorf("host %s: %w", r.group.host.Name, err))
+	failure.Cause = &gangpb.Cause{Kind: gangpb.CauseRootReplaced}
+	r.group.config.OnFailure(failure)
+	return failure
 }
 
 // Resume implements worker.Rank.

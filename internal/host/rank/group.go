@@ -78,7 +78,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 	var err error
 	g.network, err = h.Network.OpenJob(vnet.JobConfig{
 		ID: job.Id, Incarnation: job.Incarnation, Secret: job.NetworkSecret, HostName: h.Name,
-		Placement: listLocations(job), OnStreamFailure: g.reportBroken, FailureTimeout: h.FailureTimeout,
+		Placement: listLocations(job), OnStreamFailure: g.reportBroken, FailureTimeout: h.FailureTimeout, UsesKernelTCP: job.Spec.IsBatch(),
 		Outbound: vnet.OutboundConfig{Destinations: job.ListGatewayDestinations(), CallGateway: g.shared.callGateway},
 	})
 	if err != nil {

@@ -25,7 +25,7 @@ func (r *Rank) getIdentityTablePath() string {
 	return filepath.Join(r.getLibraryDirectory(), filepath.Base(guest.IdentityTablePath))
 }
 
-func (r *Rank) installLibraries(libraries *rankpb.Libraries) error {
+func (r *Rank) installLibraries(ctx context.Context, libraries *rankpb.Libraries) error {
 	r.libraries = libraries
 	if err := (guest.Libraries{Preload: libraries.Preload, PMI: libraries.Pmi}).Install(r.getLibraryDirectory()); err != nil {
 		return err
@@ -33,6 +33,11 @@ func (r *Rank) installLibraries(libraries *rankpb.Libraries) error {
 	link := filepath.Join(r.getLibraryDirectory(), filepath.Base(guest.MainProcessPath))
 	if err := os.Symlink(fmt.Sprintf("/proc/%d", r.vmConfig.Sandbox.MainPID), link); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
+	}
+	if r.getSpec().IsBatch() {
+		if err := r.installBatchStdin(ctx); err != nil {
+			return fmt.Errorf("write the standard input to a file: %w", err)
+		}
 	}
 	if r.getSpec().RunsOnce {
 		if err := r.describeAllocation().Write(r.getLibraryDirectory()); err != nil {
@@ -42,9 +47,9 @@ func (r *Rank) installLibraries(libraries *rankpb.Libraries) error {
 	return fileview.CreateTableFile(r.getIdentityTablePath())
 }
 
-func (r *Rank) installCurrentLibraries() error {
+func (r *Rank) installCurrentLibraries(ctx context.Context) error {
 	current := guest.GetLibraries()
-	return r.installLibraries(&rankpb.Libraries{Preload: current.Preload, Pmi: current.PMI})
+	return r.installLibraries(ctx, &rankpb.Libraries{Preload: current.Preload, Pmi: current.PMI})
 }
 
 func (r *Rank) installSavedLibraries(ctx context.Context, image sparse.Reader) error {
@@ -60,5 +65,5 @@ func (r *Rank) installSavedLibraries(ctx context.Context, image sparse.Reader) e
 		r.vmConfig.Sandbox.Mounts = append(r.vmConfig.Sandbox.Mounts, sandbox.Mount{Source: path, Target: guest.FileCachePath, Writable: true})
 		r.vmConfig.VolatilePaths = append(r.vmConfig.VolatilePaths, guest.FileCachePath)
 	}
-	return r.installLibraries(saved)
+	return r.installLibraries(ctx, saved)
 }

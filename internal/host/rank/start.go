@@ -91,7 +91,7 @@ func (r *Rank) Start(ctx context.Context, operation uint64) error {
 }
 
 func (r *Rank) launch(ctx context.Context) (err error) {
-	if err := r.installCurrentLibraries(); err != nil {
+	if err := r.installCurrentLibraries(ctx); err != nil {
 		return err
 	}
 	var commands []sandbox.Command
@@ -217,6 +217,9 @@ func (r *Rank) attachMachine(machine *vm.VM) {
 	r.machine = machine
 	close(r.started)
 	r.tasks.Go(func() { r.waitForExit(machine) })
+	if r.getSpec().IsBatch() {
+		r.tasks.Go(func() { r.watchMounts(machine) })
+	}
 	for _, m := range r.listSlotMembers() {
 		if pid := m.pid; m.status == nil {
 			r.tasks.Go(func() { r.prepareForCaptures(m, pid) })

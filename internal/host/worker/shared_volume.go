@@ -175,12 +175,6 @@ func (v *volume) recordImage(image, base *store.Image) {
 	v.newestReference = image.GetReference()
 }
 
-// WriteVolume stores snapshot in blocks and ends it. It returns a handle of the image, and the bytes that
-// it added.
-func WriteVolume(ctx context.Context, blocks *store.Store, jobID string, snapshot *jobfs.VolumeSnapshot) (*store.Image, uint64, error) {
-	return writeVolume(ctx, &imageSeries{store: blocks, jobID: jobID}, snapshot, func(_, _ *store.Image) {})
-}
-
 // writeVolume calls record with the new image and its base before a later snapshot is written.
 func writeVolume(ctx context.Context, images *imageSeries, snapshot *jobfs.VolumeSnapshot, record func(image, base *store.Image)) (written *store.Image, storedBytes uint64, err error) {
 	err = snapshot.Write(ctx, func(baseImage jobfs.Image, fill func(sparse.Writer) error) (jobfs.Image, error) {

@@ -14,7 +14,6 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
-	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/runtime/vm/watchdog"
 )
 
@@ -42,16 +41,6 @@ type Supervisor struct {
 	tracer   *ptrace.Tracer
 	initPID  int
 	watchdog *watchdog.Watchdog // may be nil
-}
-
-// NewSupervisor is for a sandbox that is not a VM. Its tracer ends once every process of box is gone.
-func NewSupervisor(box *sandbox.Sandbox) *Supervisor {
-	s := &Supervisor{tracer: ptrace.NewTracer(), initPID: box.GetInitPID()}
-	go func() {
-		box.Wait()
-		s.tracer.Close()
-	}()
-	return s
 }
 
 // lacksGuestLibrary returns false if the thread has exited.

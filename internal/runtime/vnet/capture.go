@@ -30,7 +30,7 @@ func (e *Endpoint) Capture(ctx context.Context) (*vnetpb.Endpoint, []*vnetpb.Str
 
 	counters, err := e.captureStreams(ctx, c, streams, state)
 	if err == nil {
-		state.NativeSockets, err = captureNativeSockets(foreignFiles)
+		state.NativeSockets, err = e.captureNativeSockets(foreignFiles)
 	}
 	if err == nil && c.scope.includesRank(e.rank) {
 		state.OutboundConnections, err = e.outbound.capture(c.files)
@@ -77,10 +77,10 @@ func (e *Endpoint) listForeignFilesLocked(c *cut) []ExternalFile {
 	return files
 }
 
-func captureNativeSockets(files []ExternalFile) ([]*vnetpb.NativeSocket, error) {
+func (e *Endpoint) captureNativeSockets(files []ExternalFile) ([]*vnetpb.NativeSocket, error) {
 	var sockets []*vnetpb.NativeSocket
 	for _, file := range files {
-		saved, err := captureNativeSocket(file)
+		saved, err := captureNativeSocket(file, e.job.config.UsesKernelTCP)
 		if err != nil {
 			return nil, err
 		}

@@ -1,8 +1,6 @@
 package vnet
 
 import (
-	"context"
-	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -40,17 +38,6 @@ func (e *Endpoint) delegateNotification(n *notification, handlers *sync.WaitGrou
 		handlers.Go(func() { handle(DelegatedCall{n}) })
 	}
 	return isDelegated
-}
-
-// ServeCalls passes every notification of a sandbox without an Endpoint to handle, until the sandbox or ctx ends.
-func ServeCalls(ctx context.Context, listener *os.File, handle func(DelegatedCall)) error {
-	descriptor, err := duplicateDescriptor(listener)
-	if err != nil {
-		return err
-	}
-	return serveNotifications(ctx, descriptor, func(n *notification, handlers *sync.WaitGroup) {
-		handlers.Go(func() { handle(DelegatedCall{n}) })
-	})
 }
 
 // GetRequest returns the host's ID of the calling thread, and the call's number and arguments.

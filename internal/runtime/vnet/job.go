@@ -33,6 +33,9 @@ type JobConfig struct {
 	// FailureTimeout bounds the wait for the answer to a probe.
 	FailureTimeout *liveness.Timeout
 	Outbound       OutboundConfig
+	// UsesKernelTCP is for a job of one VM. Its TCP sockets within the VM are the kernel's own, with all their features, and
+	// a capture refuses any but an idle listener.
+	UsesKernelTCP bool
 }
 
 // Job is the virtual network of one incarnation, as seen from one host.

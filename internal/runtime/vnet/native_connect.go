@@ -25,7 +25,7 @@ func (e *Endpoint) connectNatively(call socketCall, family int) error {
 		return err
 	}
 	switch family {
-	case unix.AF_INET, unix.AF_INET6: // Datagram sockets, which do not block.
+	case unix.AF_INET, unix.AF_INET6: // Only TCP to a listener whose queue is full blocks.
 		return runWithRouteToRanks(call.descriptor, func() error { return connectRaw(call.descriptor, address) })
 	case unix.AF_NETLINK:
 		return connectRaw(call.descriptor, address)

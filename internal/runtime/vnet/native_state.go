@@ -16,7 +16,7 @@ func isUDPSocket(descriptor int) bool {
 }
 
 // captureNativeSocket returns nil for a socket that is not IP, such as the PMI socket.
-func captureNativeSocket(file ExternalFile) (*vnetpb.NativeSocket, error) {
+func captureNativeSocket(file ExternalFile, usesKernelTCP bool) (*vnetpb.NativeSocket, error) {
 	descriptor, err := file.fetch()
 	if err != nil {
 		return nil, err
@@ -33,6 +33,12 @@ func captureNativeSocket(file ExternalFile) (*vnetpb.NativeSocket, error) {
 	}
 	saved := &vnetpb.NativeSocket{FileId: file.ID, Family: int32(family), Type: int32(socketType), Options: readOptions(descriptor).encode()}
 	saved.IsListening = getIntOption(descriptor, unix.SO_ACCEPTCONN) != 0
+	if usesKernelTCP && !isUDP {
+		// For a listener, tcpi_unacked is the length of its queue. Any other socket may have been connected.
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || !saved.IsListening || info.Unacked > 0 {
+			return nil, fmt.Errorf("descriptor %d is a TCP connection within a batch job: %w", file.Descriptor, ErrUnsupported)
+		}
+	}
 	if local := getLocalAddress(descriptor); local.Port() != 0 {
 		saved.LocalAddress = encodeAddress(local)
 	}

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,9 +18,6 @@ import (
 
 // A guest's socket for the outside is connected to a relay, over the loopback interface of the guest's own
 // network namespace. The relay exchanges its bytes with the job's gateway by offset, so another host can take over.
-
-// OutboundSyscalls are those that a sandbox without an Endpoint must send to Outbound.ServeCall.
-var OutboundSyscalls = []int{unix.SYS_CONNECT, unix.SYS_BIND, unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME}
 
 const (
 	// attemptLifetime is how long the connection of an interrupted connect waits for the call's restart.
@@ -121,52 +117,12 @@ func (o *Outbound) setFrozen(isFrozen bool) {
 func (o *Outbound) IsFlushed() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.isFlushedLocked()
-}
-
-func (o *Outbound) isFlushedLocked() bool {
 	for _, r := range o.relays {
 		if !r.hasFinishedSending && o.ctx.Err() == nil {
 			return false
 		}
 	}
 	return true
-}
-
-// WaitUntilFlushed returns when IsFlushed is true, or ctx has ended.
-func (o *Outbound) WaitUntilFlushed(ctx context.Context) {
-	defer context.AfterFunc(ctx, func() {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.changed.Broadcast()
-	})()
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for !o.isFlushedLocked() && ctx.Err() == nil {
-		o.changed.Wait()
-	}
-}
-
-// ServeCall answers a call of a sandbox without an Endpoint. Such a sandbox holds no socket of the host's network.
-func (o *Outbound) ServeCall(call DelegatedCall) error {
-	err := errRunNatively
-	if !slices.Contains(OutboundSyscalls, int(call.n.number)) {
-		call.RunNatively()
-		return nil
-	}
-	if descriptor, fetchError := call.FetchFirstArgument(); fetchError == nil {
-		defer closeDescriptors(descriptor)
-		err = o.executeCall(socketCall{call.n, descriptor})
-	}
-	switch errno, isForGuest := err.(unix.Errno); { //nolint:errorlint // As in answerNotification.
-	case err == nil || isForGuest:
-		call.Respond(0, errno)
-	case errors.Is(err, errRunNatively):
-		call.RunNatively()
-	case call.n.checkValid() == nil:
-		return err
-	}
-	return nil
 }
 
 // executeCall returns errRunNatively for a call that does not concern the outside.

@@ -224,16 +224,17 @@ func (e *Endpoint) executeOnNativeSocket(call socketCall, family int) error {
 		return err
 	}
 	isInetStream := (family == unix.AF_INET || family == unix.AF_INET6) && getIntOption(call.descriptor, unix.SO_TYPE) == unix.SOCK_STREAM
+	isNative := !isInetStream || e.job.config.UsesKernelTCP
 	switch {
-	case !isInetStream && call.number == unix.SYS_CONNECT:
+	case isNative && call.number == unix.SYS_CONNECT:
 		return e.connectNatively(call, family)
 	case call.number == unix.SYS_SETSOCKOPT || call.number == unix.SYS_GETSOCKOPT:
 		return e.executeOptionCall(call)
 	case call.number == unix.SYS_GETSOCKNAME || call.number == unix.SYS_GETPEERNAME:
 		return call.executeAddressQuery()
-	case call.number == unix.SYS_BIND && (!isInetStream || family == unix.AF_INET6):
+	case call.number == unix.SYS_BIND && (isNative || family == unix.AF_INET6):
 		return call.bindAsGuest(family)
-	case !isInetStream:
+	case isNative:
 		return errRunNatively
 	case family == unix.AF_INET6:
 		return executeOnIPv6Stream(call)

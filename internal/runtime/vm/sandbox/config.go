@@ -118,6 +118,8 @@ type Command struct {
 	WorkingDirectory string
 	// Files is indexed by guest descriptor. A nil entry is closed in the guest.
 	Files []*os.File
+	// StdinPath, if not empty, is the guest path of a file that Run opens in place of Files[0]. The guest must not have made that path.
+	StdinPath string
 	// StackLimitBytes is the soft RLIMIT_STACK, capped by the hard limit. Zero keeps the caller's.
 	StackLimitBytes uint64
 	// CoreLimitBytes is the soft RLIMIT_CORE, capped by the hard limit.

@@ -325,7 +325,7 @@ func TestLiveBaseIsMountedAgain(t *testing.T) {
 func TestWritableFileIsMountedAgainAndIsLostUnlessTheHostHasItsContents(t *testing.T) {
 	runWithHostDirectory(t, func(host string) {
 		for script, expectedPath := range map[string]string{
-			"cp ../job next; mv next latest":        "",
+			"cp ../job next; mv next latest":        host + "/data/latest",
 			"echo host >next; mv next latest":       host + "/data/latest",
 			"tr j J <../job >next; mv next latest":  host + "/data/latest",
 			"mv latest previous; echo host >latest": host + "/data/latest",

@@ -18,14 +18,10 @@ import (
 // The kernel detaches a mount when the host removes or replaces the mount point, and moves it when the host renames that or an
 // ancestor. The guest keeps its open files and current directories, and finds the host's version by path, as a process of the host does.
 // That is harmless while the host has no directory there, and for a live base, which is mounted again. Otherwise the mount counts as lost.
-// A guest that cannot be restored is spared that for a file that the host replaces by one with the guest's contents, as the output of a
-// job's predecessor does. Its reads were right, but an open for writing has failed with EROFS until the file was mounted again.
+// That includes a file that the host replaces by an equal one, because an open for writing has failed with EROFS meanwhile.
 
 // spareDirectory has a second mount of each writable file and live base. The guest may not enter it.
 const spareDirectory = generatedDirectory + "/spare"
-
-// maxComparisonCount bounds the comparisons of a file that the host keeps replacing.
-const maxComparisonCount = 3
 
 // FindLostMount returns the path of a writable mount at which the guest may have found other contents than its own, or "".
 func (s *Sandbox) FindLostMount() string {
@@ -124,12 +120,11 @@ func (v *view) listStableWritablePaths() (paths []string) {
 // restoreMounts mounts each missing file and live base again, if the host has one at its path. It sets replacedPath and missedPath.
 func (v *view) restoreMounts(isMountPoint map[string]bool) {
 	for _, path := range v.config.listMissingMounts(isMountPoint) {
-		// The comparison is first, because the guest may change its file as soon as that is mounted.
 		switch spare := v.spareMounts[path]; {
 		case v.replacedPath != "":
-		case v.isFileMount[path] && (v.config.IsRestorable || !hasGuestContents(path, spare)), slices.Contains(v.config.ListTemporaryDirectories(), path), spare == "" && isPresentOnHost(path):
+		case v.isFileMount[path], slices.Contains(v.config.ListTemporaryDirectories(), path), spare == "" && isPresentOnHost(path):
 			v.replacedPath = path
-		case !v.isFileMount[path]:
+		default:
 			v.missedPath = cmp.Or(v.missedPath, path)
 		}
 	}
@@ -142,18 +137,4 @@ func (v *view) restoreMounts(isMountPoint map[string]bool) {
 			coverPath(spare, target, writableAttributes)
 		}
 	}
-}
-
-// hasGuestContents compares the host's file at target with spare, and again if the host has replaced it meanwhile.
-func hasGuestContents(target, spare string) bool {
-	for range maxComparisonCount {
-		before, err := os.Lstat(target)
-		if err != nil || !haveSameContents(target, spare) {
-			return false
-		}
-		if after, err := os.Lstat(target); err == nil && os.SameFile(before, after) {
-			return true
-		}
-	}
-	return false
 }

@@ -200,6 +200,14 @@ func (s *Sandbox) call(ctx context.Context, message request, files []*os.File) (
 
 // Run starts the main process, as leader of a new session, and returns its host PID.
 func (s *Sandbox) Run(ctx context.Context, command Command) (hostPID int, err error) {
+	if command.StdinPath != "" {
+		stdin, err := os.Open(fmt.Sprintf("/proc/%d/root%s", s.GetInitPID(), command.StdinPath))
+		if err != nil {
+			return 0, err
+		}
+		defer stdin.Close()
+		command.Files = append([]*os.File{stdin}, command.Files[1:]...)
+	}
 	return s.startCommand(ctx, s.mainPID, command)
 }
 
