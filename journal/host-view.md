@@ -86,7 +86,7 @@ The price is a restart, or a failed batch job, whenever the host puts other cont
 Until the init has compared the two, an open for writing gets `EROFS`. A file that the host renames away gives no event, so its name can be missing for a second.
 
 That `EROFS` is a wrong answer for a program that ignores it, and it leaves no trace that the init could find. So a job with checkpoints now restarts after every replacement. That also closes
-a race in which the host replaced the file again between the comparison and the mount. A batch job cannot restart, and failing it would fail ordinary chains, so it keeps the comparison.
+a race in which the host replaced the file again between the comparison and the mount. Once batch jobs could restart too, the comparison was deleted.
 
 A log line from the host's version was once seen in `gang logs` in 2 of 20 runs. I could not repeat that: not in 120 runs with the build that recorded it, nor in 136 with this one, which included failed, canceled and suspended jobs and CPU contention.
 
