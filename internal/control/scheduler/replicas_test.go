@@ -28,3 +28,31 @@ func TestEachHostGetsAsManyReplicasAsItHasRanks(t *testing.T) {
 		}
 	})
 }
+
+func TestHostSendsItsImagesToFewHostsAlsoAfterTheLossOfOne(t *testing.T) {
+	const hostCount, ranksPerHost = 200, 128
+	const groupSize = ranksPerHost/maxReplicaHostCount + 1
+	hosts := make([]Host, hostCount)
+	var requests []ReplicaRequest
+	for index := range hosts {
+		hosts[index].Name = fmt.Sprint("host-", index)
+		requests = append(requests, slices.Repeat([]ReplicaRequest{{ExcludedHosts: []string{hosts[index].Name}}}, ranksPerHost)...)
+	}
+	for _, lostCount := range []int{0, 1} {
+		replicasBySource := map[string]map[string]bool{}
+		for index, host := range NewCluster(slices.Clone(hosts[lostCount:])).SelectReplicas(requests) {
+			source, previous := requests[index].ExcludedHosts[0], requests[index].PreferredHosts
+			if replicasBySource[source] == nil {
+				replicasBySource[source] = map[string]bool{}
+			}
+			replicasBySource[source][host.Name] = true
+			if count := len(replicasBySource[source]); count > maxReplicaHostCount || host.ReplicaCount > ranksPerHost+(1+lostCount)*groupSize {
+				t.Fatalf("%s sends to %d hosts, and %s has %d copies, expected at most %d and about %d", source, count, host.Name, host.ReplicaCount, maxReplicaHostCount, ranksPerHost)
+			}
+			if previous != nil && previous[0] != hosts[0].Name && previous[0] != host.Name {
+				t.Fatalf("image %d changes its replica from %s to %s, expected no change", index, previous[0], host.Name)
+			}
+			requests[index].PreferredHosts = []string{host.Name}
+		}
+	}
+}
