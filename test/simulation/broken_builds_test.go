@@ -79,7 +79,7 @@ var brokenBuilds = []brokenBuild{
 		{File: coordinatorDirectory + "migration.go", Old: "case m.phase >= migrationPlacing:", New: "case false:"},
 	}},
 	{"skip the counter check", "P3:", []mutation.Substitution{
-		{File: coordinatorDirectory + "cut.go", Old: "err := streamcheck.VerifyCounters(counters)", New: "err := streamcheck.VerifyCounters(counters[:0])"},
+		{File: coordinatorDirectory + "cut.go", Old: "err := streamcheck.VerifyResults(captured)", New: "err := streamcheck.VerifyResults(captured[:0])"},
 	}},
 	{"admit onto migration destinations", "P4:", []mutation.Substitution{
 		{File: leaderDirectory + "job.go", Old: "charge(destination, 1)", New: "charge(destination, 0)"},

@@ -13,7 +13,6 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/streamcheck"
-	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
@@ -233,11 +232,7 @@ func (t *cut) save(c *Coordinator) {
 // verifyStreams reports whether written == consumed + captured for every captured stream. If not,
 // it fails the operation.
 func (c *Coordinator) verifyStreams(owner protocol, captured results) bool {
-	var counters []*vnetpb.StreamCounters
-	for _, answer := range captured {
-		counters = append(counters, answer.Counters...)
-	}
-	err := streamcheck.VerifyCounters(counters)
+	err := streamcheck.VerifyResults(captured)
 	if err != nil {
 		c.failOperation(owner, stepfailure.New(workerpb.Transient, err))
 	}

@@ -49,6 +49,7 @@ type operation struct {
 	startUptime time.Duration
 	// involvedHosts have received a command of this operation, and must be told when it ends.
 	involvedHosts []string
+	isInvolved    map[string]bool
 	// step is nil unless hosts have yet to answer one.
 	step *step
 	// reportUptimes dates the latest report of each host that the operation needs even if it has no rank:
@@ -61,6 +62,8 @@ func (o *operation) getOperation() *operation { return o }
 // step is one round of commands.
 type step struct {
 	hosts []string
+	// indexes is the inverse of hosts.
+	indexes map[string]int
 	// results holds the answers so far.
 	results  results
 	timeout  time.Duration
@@ -93,7 +96,10 @@ func (c *Coordinator) runStep(owner protocol, hosts []string, timeout time.Durat
 func (c *Coordinator) runCommands(owner protocol, hosts []string, timeout time.Duration, commands []*workerpb.Command) {
 	current := owner.getOperation()
 	current.involveHosts(hosts)
-	current.step = &step{hosts: hosts, timeout: timeout, deadline: c.now.Add(timeout), transferredBytes: map[string]uint64{}}
+	current.step = &step{hosts: hosts, timeout: timeout, deadline: c.now.Add(timeout), transferredBytes: map[string]uint64{}, indexes: map[string]int{}}
+	for index, host := range hosts {
+		current.step.indexes[host] = index
+	}
 	current.step.results = c.sendCommands(hosts, current.number, commands, func(answers results, failure *workerpb.Failure) {
 		switch {
 		case !c.isOpen(owner):
@@ -107,9 +113,12 @@ func (c *Coordinator) runCommands(owner protocol, hosts []string, timeout time.D
 }
 
 func (o *operation) involveHosts(hosts []string) {
+	if o.isInvolved == nil {
+		o.isInvolved = map[string]bool{}
+	}
 	for _, host := range hosts {
-		if !slices.Contains(o.involvedHosts, host) {
-			o.involvedHosts = append(o.involvedHosts, host)
+		if !o.isInvolved[host] {
+			o.involvedHosts, o.isInvolved[host] = append(o.involvedHosts, host), true
 		}
 	}
 }
@@ -146,7 +155,7 @@ func (c *Coordinator) observeTransfers(current *step, host string, transferredBy
 		return
 	}
 	current.transferredBytes[host] = transferredBytes
-	if index := slices.Index(current.hosts, host); index >= 0 && current.results[index] == nil {
+	if index, isAsked := current.indexes[host]; isAsked && current.results[index] == nil {
 		current.deadline = c.now.Add(current.timeout)
 	}
 }

@@ -38,6 +38,12 @@ func (c *Coordinator) runSave(owner protocol, hosts []string, plan *gangpb.Check
 	if t, isCut := owner.(*cut); isCut {
 		save.KeepsDataSets = t.continuation == gangpb.Continuation_CONTINUATION_SUSPEND
 	}
+	// After a local save, ranks may have left the hosts that write their images.
+	if save.Coordinator = c.job.Coordinator; !c.schedule.wasDiskFull {
+		for _, placement := range c.job.Ranks {
+			save.RankHosts = append(save.RankHosts, placement.Host)
+		}
+	}
 	for _, host := range hosts {
 		save.HostAddresses[host] = c.job.Addresses[host].GetControl()
 	}

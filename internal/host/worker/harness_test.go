@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -190,6 +191,7 @@ func (g *fakeGroup) Close()                                 {}
 type testHost struct {
 	*worker.Host
 	*fakeGroup
+	name  string
 	store *store.Store
 	disk  *testDisk
 }
@@ -257,7 +259,7 @@ func (h *harness) startHost(name string) *testHost {
 		host.Close()
 		h.check(blocks.Close())
 	})
-	return &testHost{host, group, blocks, disk}
+	return &testHost{host, group, name, blocks, disk}
 }
 
 func (h *harness) getIncarnation() *gangpb.JobIncarnation {
@@ -283,7 +285,12 @@ func (h *harness) addFence(operation uint64, command *workerpb.Command) *workerp
 }
 
 func (h *harness) execute(host *testHost, command *workerpb.Command) *workerpb.Result {
-	result, err := host.Execute(h.t.Context(), command)
+	pack, err := workerpb.NewPacker(command)
+	if err != nil {
+		h.t.Errorf("NewPacker returned %v", err)
+		return nil
+	}
+	result, err := host.Execute(h.t.Context(), proto.CloneOf(pack(host.name)))
 	if err != nil {
 		h.t.Errorf("Execute returned %v, expected failures inside the result", err)
 	}

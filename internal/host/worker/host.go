@@ -10,6 +10,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -25,6 +26,7 @@ import (
 	"github.com/gang-cluster/gang/internal/host/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
+	"github.com/gang-cluster/gang/internal/protocol/streamcheck"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/storage/joblog"
 	"github.com/gang-cluster/gang/internal/storage/store"
@@ -209,7 +211,7 @@ func (h *Host) Execute(ctx context.Context, command *workerpb.Command) (*workerp
 	result := &workerpb.Result{}
 	arrivalTime := time.Now()
 	j, err := h.getJob(ctx, command.Job)
-	if err == nil {
+	if err = cmp.Or(err, command.Unpack()); err == nil {
 		if command.GetPrepare() != nil {
 			result.PrepareTimes = &gangpb.PrepareTimes{Host: h.config.Name, Teardown: durationpb.New(time.Since(arrivalTime))}
 		}
@@ -218,6 +220,7 @@ func (h *Host) Execute(ctx context.Context, command *workerpb.Command) (*workerp
 	if err != nil {
 		return &workerpb.Result{Failure: h.config.describeFailure(err)}, nil
 	}
+	streamcheck.Summarize(result)
 	return result, nil
 }
 

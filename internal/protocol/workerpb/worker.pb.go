@@ -210,6 +210,8 @@ type Command struct {
 	// open_operations and, unless the step is Finish, operation itself.
 	NewestOperation uint64   `protobuf:"varint,5,opt,name=newest_operation,json=newestOperation" json:"newest_operation,omitempty"`
 	OpenOperations  []uint64 `protobuf:"varint,6,rep,packed,name=open_operations,json=openOperations" json:"open_operations,omitempty"`
+	// Set between NewPacker and Command.Unpack.
+	Packed *PackedFields `protobuf:"bytes,7,opt,name=packed" json:"packed,omitempty"`
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Command_OpenShared
@@ -304,6 +306,13 @@ func (x *Command) GetNewestOperation() uint64 {
 func (x *Command) GetOpenOperations() []uint64 {
 	if x != nil {
 		return x.OpenOperations
+	}
+	return nil
+}
+
+func (x *Command) GetPacked() *PackedFields {
+	if x != nil {
+		return x.Packed
 	}
 	return nil
 }
@@ -604,6 +613,87 @@ func (*Command_Presave) isCommand_Step() {}
 
 func (*Command_Pause) isCommand_Step() {}
 
+// PackedFields replace the fields of a step that describe all ranks.
+type PackedFields struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The step's job without the images of ranks and volumes, compressed with Zstandard.
+	Job []byte `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	// The length of the checkpoint's ranks, or of the plan's rank_replicas.
+	RankCount uint32 `protobuf:"varint,2,opt,name=rank_count,json=rankCount" json:"rank_count,omitempty"`
+	// Their elements for this host's ranks.
+	Images   map[uint32]*gangpb.SavedImage `protobuf:"bytes,3,rep,name=images" json:"images,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Replicas map[uint32]string             `protobuf:"bytes,4,rep,name=replicas" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The checkpoint's volumes that this host imports.
+	Volumes       []*gangpb.SavedImage `protobuf:"bytes,5,rep,name=volumes" json:"volumes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedFields) Reset() {
+	*x = PackedFields{}
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedFields) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedFields) ProtoMessage() {}
+
+func (x *PackedFields) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedFields.ProtoReflect.Descriptor instead.
+func (*PackedFields) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PackedFields) GetJob() []byte {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *PackedFields) GetRankCount() uint32 {
+	if x != nil {
+		return x.RankCount
+	}
+	return 0
+}
+
+func (x *PackedFields) GetImages() map[uint32]*gangpb.SavedImage {
+	if x != nil {
+		return x.Images
+	}
+	return nil
+}
+
+func (x *PackedFields) GetReplicas() map[uint32]string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *PackedFields) GetVolumes() []*gangpb.SavedImage {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
 // OpenShared loads the job directory, the logs and the PMI state from the job's checkpoint.
 type OpenShared struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -614,7 +704,7 @@ type OpenShared struct {
 
 func (x *OpenShared) Reset() {
 	*x = OpenShared{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +716,7 @@ func (x *OpenShared) String() string {
 func (*OpenShared) ProtoMessage() {}
 
 func (x *OpenShared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +729,7 @@ func (x *OpenShared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShared.ProtoReflect.Descriptor instead.
 func (*OpenShared) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenShared) GetJob() *gangpb.Job {
@@ -659,7 +749,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +761,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +774,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Prepare) GetJob() *gangpb.Job {
@@ -705,7 +795,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +807,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +820,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Start) GetSignals() []*gangpb.JobSignal {
@@ -753,7 +843,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +855,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +868,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Freeze) GetMovingRanks() []uint32 {
@@ -805,7 +895,7 @@ type Capture struct {
 
 func (x *Capture) Reset() {
 	*x = Capture{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +907,7 @@ func (x *Capture) String() string {
 func (*Capture) ProtoMessage() {}
 
 func (x *Capture) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +920,7 @@ func (x *Capture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capture.ProtoReflect.Descriptor instead.
 func (*Capture) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 // Resume ends a cut's pause. A cut without this step keeps the ranks frozen until Finish.
@@ -842,7 +932,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +944,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +957,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
 // Save stores and pins each captured image here and on its replica host, also if its rank has left.
@@ -882,13 +972,16 @@ type Save struct {
 	IsLocal bool `protobuf:"varint,20,opt,name=is_local,json=isLocal" json:"is_local,omitempty"`
 	// The image of the host files also holds data sets, as many as hostfile.SelectDataSets allows.
 	KeepsDataSets bool `protobuf:"varint,40,opt,name=keeps_data_sets,json=keepsDataSets" json:"keeps_data_sets,omitempty"`
+	// For NewPacker, which sends the whole plan without them: the host that writes each rank's image, and the coordinator's.
+	RankHosts     []string `protobuf:"bytes,41,rep,name=rank_hosts,json=rankHosts" json:"rank_hosts,omitempty"`
+	Coordinator   string   `protobuf:"bytes,42,opt,name=coordinator" json:"coordinator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +993,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1006,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Save) GetPlan() *gangpb.CheckpointPlan {
@@ -951,6 +1044,20 @@ func (x *Save) GetKeepsDataSets() bool {
 	return false
 }
 
+func (x *Save) GetRankHosts() []string {
+	if x != nil {
+		return x.RankHosts
+	}
+	return nil
+}
+
+func (x *Save) GetCoordinator() string {
+	if x != nil {
+		return x.Coordinator
+	}
+	return ""
+}
+
 // Finish ends an operation: ranks resume, and what the operation did not commit is dropped.
 type Finish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -960,7 +1067,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1079,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1092,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 // Presave saves the memory of running ranks that has stopped changing, if the cut would otherwise
@@ -1000,7 +1107,7 @@ type Presave struct {
 
 func (x *Presave) Reset() {
 	*x = Presave{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1119,7 @@ func (x *Presave) String() string {
 func (*Presave) ProtoMessage() {}
 
 func (x *Presave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1132,7 @@ func (x *Presave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presave.ProtoReflect.Descriptor instead.
 func (*Presave) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Presave) GetPlan() *gangpb.CheckpointPlan {
@@ -1053,7 +1160,7 @@ type Precopy struct {
 
 func (x *Precopy) Reset() {
 	*x = Precopy{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1172,7 @@ func (x *Precopy) String() string {
 func (*Precopy) ProtoMessage() {}
 
 func (x *Precopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1185,7 @@ func (x *Precopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precopy.ProtoReflect.Descriptor instead.
 func (*Precopy) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Precopy) GetIsUrgent() bool {
@@ -1103,7 +1210,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1222,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1235,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Probe) GetSourceAddress() string {
@@ -1173,7 +1280,7 @@ type MemoryChange struct {
 
 func (x *MemoryChange) Reset() {
 	*x = MemoryChange{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1292,7 @@ func (x *MemoryChange) String() string {
 func (*MemoryChange) ProtoMessage() {}
 
 func (x *MemoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1305,7 @@ func (x *MemoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoryChange.ProtoReflect.Descriptor instead.
 func (*MemoryChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemoryChange) GetRank() uint32 {
@@ -1237,7 +1344,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1356,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1369,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Scan) GetRanks() []uint32 {
@@ -1304,7 +1411,7 @@ type Receive struct {
 
 func (x *Receive) Reset() {
 	*x = Receive{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1423,7 @@ func (x *Receive) String() string {
 func (*Receive) ProtoMessage() {}
 
 func (x *Receive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1436,7 @@ func (x *Receive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receive.ProtoReflect.Descriptor instead.
 func (*Receive) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receive) GetJob() *gangpb.Job {
@@ -1387,7 +1494,7 @@ type WorkAtRisk struct {
 
 func (x *WorkAtRisk) Reset() {
 	*x = WorkAtRisk{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1506,7 @@ func (x *WorkAtRisk) String() string {
 func (*WorkAtRisk) ProtoMessage() {}
 
 func (x *WorkAtRisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1519,7 @@ func (x *WorkAtRisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkAtRisk.ProtoReflect.Descriptor instead.
 func (*WorkAtRisk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WorkAtRisk) GetSinceSavedCut() *durationpb.Duration {
@@ -1446,7 +1553,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1565,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1578,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Place) GetJob() *gangpb.Job {
@@ -1493,7 +1600,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1612,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1625,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Stop) GetGracePeriod() *durationpb.Duration {
@@ -1540,7 +1647,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1659,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1672,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Signal) GetSignal() int32 {
@@ -1594,7 +1701,7 @@ type Throttle struct {
 
 func (x *Throttle) Reset() {
 	*x = Throttle{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1713,7 @@ func (x *Throttle) String() string {
 func (*Throttle) ProtoMessage() {}
 
 func (x *Throttle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1726,7 @@ func (x *Throttle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttle.ProtoReflect.Descriptor instead.
 func (*Throttle) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Throttle) GetDuration() *durationpb.Duration {
@@ -1647,7 +1754,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1766,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1779,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pause) GetIsPaused() bool {
@@ -1692,7 +1799,7 @@ type Repin struct {
 
 func (x *Repin) Reset() {
 	*x = Repin{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1811,7 @@ func (x *Repin) String() string {
 func (*Repin) ProtoMessage() {}
 
 func (x *Repin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1824,7 @@ func (x *Repin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repin.ProtoReflect.Descriptor instead.
 func (*Repin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Repin) GetRanks() []uint32 {
@@ -1738,7 +1845,7 @@ type RepinnedRank struct {
 
 func (x *RepinnedRank) Reset() {
 	*x = RepinnedRank{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1857,7 @@ func (x *RepinnedRank) String() string {
 func (*RepinnedRank) ProtoMessage() {}
 
 func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1870,7 @@ func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepinnedRank.ProtoReflect.Descriptor instead.
 func (*RepinnedRank) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepinnedRank) GetRank() uint32 {
@@ -1794,6 +1901,8 @@ type Result struct {
 	Pids map[uint32]int32 `protobuf:"bytes,2,rep,name=pids" json:"pids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// From Capture.
 	Counters []*vnetpb.StreamCounters `protobuf:"bytes,3,rep,name=counters" json:"counters,omitempty"`
+	// The streamcheck.Digest of further counters, which are too many to send.
+	CountersDigest *uint64 `protobuf:"fixed64,41,opt,name=counters_digest,json=countersDigest" json:"counters_digest,omitempty"`
 	// From Save, Precopy and a migration's Capture.
 	Images []*RankImage `protobuf:"bytes,4,rep,name=images" json:"images,omitempty"`
 	// From Save on the coordinator's host.
@@ -1832,7 +1941,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1953,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1966,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetFailure() *Failure {
@@ -1879,6 +1988,13 @@ func (x *Result) GetCounters() []*vnetpb.StreamCounters {
 		return x.Counters
 	}
 	return nil
+}
+
+func (x *Result) GetCountersDigest() uint64 {
+	if x != nil && x.CountersDigest != nil {
+		return *x.CountersDigest
+	}
+	return 0
 }
 
 func (x *Result) GetImages() []*RankImage {
@@ -2019,7 +2135,7 @@ type RankImage struct {
 
 func (x *RankImage) Reset() {
 	*x = RankImage{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2147,7 @@ func (x *RankImage) String() string {
 func (*RankImage) ProtoMessage() {}
 
 func (x *RankImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2160,7 @@ func (x *RankImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankImage.ProtoReflect.Descriptor instead.
 func (*RankImage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RankImage) GetRank() uint32 {
@@ -2079,7 +2195,7 @@ type MovingVolume struct {
 
 func (x *MovingVolume) Reset() {
 	*x = MovingVolume{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2207,7 @@ func (x *MovingVolume) String() string {
 func (*MovingVolume) ProtoMessage() {}
 
 func (x *MovingVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2220,7 @@ func (x *MovingVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovingVolume.ProtoReflect.Descriptor instead.
 func (*MovingVolume) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MovingVolume) GetReference() []byte {
@@ -2132,7 +2248,7 @@ type VolumeCopies struct {
 
 func (x *VolumeCopies) Reset() {
 	*x = VolumeCopies{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2260,7 @@ func (x *VolumeCopies) String() string {
 func (*VolumeCopies) ProtoMessage() {}
 
 func (x *VolumeCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2273,7 @@ func (x *VolumeCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeCopies.ProtoReflect.Descriptor instead.
 func (*VolumeCopies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VolumeCopies) GetReference() []byte {
@@ -2196,7 +2312,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2324,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2337,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Failure) GetKind() FailureKind {
@@ -2307,7 +2423,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2435,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2448,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Report) GetSamples() []*stragglerpb.RankSample {
@@ -2431,7 +2547,7 @@ type RankExit struct {
 
 func (x *RankExit) Reset() {
 	*x = RankExit{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2559,7 @@ func (x *RankExit) String() string {
 func (*RankExit) ProtoMessage() {}
 
 func (x *RankExit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2572,7 @@ func (x *RankExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankExit.ProtoReflect.Descriptor instead.
 func (*RankExit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RankExit) GetRank() uint32 {
@@ -2518,7 +2634,7 @@ type HostFileList struct {
 
 func (x *HostFileList) Reset() {
 	*x = HostFileList{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2646,7 @@ func (x *HostFileList) String() string {
 func (*HostFileList) ProtoMessage() {}
 
 func (x *HostFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2659,7 @@ func (x *HostFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
 func (*HostFileList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HostFileList) GetDigests() [][]byte {
@@ -2570,7 +2686,7 @@ type ReadHostFileRequest struct {
 
 func (x *ReadHostFileRequest) Reset() {
 	*x = ReadHostFileRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2698,7 @@ func (x *ReadHostFileRequest) String() string {
 func (*ReadHostFileRequest) ProtoMessage() {}
 
 func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2711,7 @@ func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
@@ -2622,7 +2738,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2750,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2763,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -2675,7 +2791,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2803,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2816,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -2734,7 +2850,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2862,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2875,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -2787,7 +2903,7 @@ type HostFileList_DataSet struct {
 
 func (x *HostFileList_DataSet) Reset() {
 	*x = HostFileList_DataSet{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[38]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2915,7 @@ func (x *HostFileList_DataSet) String() string {
 func (*HostFileList_DataSet) ProtoMessage() {}
 
 func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[38]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2928,7 @@ func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList_DataSet.ProtoReflect.Descriptor instead.
 func (*HostFileList_DataSet) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *HostFileList_DataSet) GetDigest() []byte {
@@ -2836,14 +2952,15 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"'internal/protocol/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a!internal/protocol/pmipb/pmi.proto\x1a-internal/protocol/stragglerpb/straggler.proto\x1a'internal/protocol/vnetpb/endpoint.proto\x1a'internal/protocol/vnetpb/outbound.proto\"w\n" +
 	"\x12CallGatewayRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x126\n" +
-	"\arequest\x18\x02 \x01(\v2\x1c.gang.vnet.v1.GatewayRequestR\arequest\"\xaa\t\n" +
+	"\arequest\x18\x02 \x01(\v2\x1c.gang.vnet.v1.GatewayRequestR\arequest\"\xe0\t\n" +
 	"\aCommand\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12'\n" +
 	"\x0fsaved_operation\x18\x03 \x01(\x04R\x0esavedOperation\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12)\n" +
 	"\x10newest_operation\x18\x05 \x01(\x04R\x0fnewestOperation\x12'\n" +
-	"\x0fopen_operations\x18\x06 \x03(\x04R\x0eopenOperations\x12=\n" +
+	"\x0fopen_operations\x18\x06 \x03(\x04R\x0eopenOperations\x124\n" +
+	"\x06packed\x18\a \x01(\v2\x1c.gang.worker.v1.PackedFieldsR\x06packed\x12=\n" +
 	"\vopen_shared\x18\n" +
 	" \x01(\v2\x1a.gang.worker.v1.OpenSharedH\x00R\n" +
 	"openShared\x123\n" +
@@ -2865,7 +2982,20 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x05probe\x18\x19 \x01(\v2\x15.gang.worker.v1.ProbeH\x00R\x05probe\x123\n" +
 	"\apresave\x18\x1a \x01(\v2\x17.gang.worker.v1.PresaveH\x00R\apresave\x12-\n" +
 	"\x05pause\x18\x1b \x01(\v2\x15.gang.worker.v1.PauseH\x00R\x05pauseB\x06\n" +
-	"\x04step\",\n" +
+	"\x04step\"\x85\x03\n" +
+	"\fPackedFields\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\x12\x1d\n" +
+	"\n" +
+	"rank_count\x18\x02 \x01(\rR\trankCount\x12@\n" +
+	"\x06images\x18\x03 \x03(\v2(.gang.worker.v1.PackedFields.ImagesEntryR\x06images\x12F\n" +
+	"\breplicas\x18\x04 \x03(\v2*.gang.worker.v1.PackedFields.ReplicasEntryR\breplicas\x12-\n" +
+	"\avolumes\x18\x05 \x03(\v2\x13.gang.v1.SavedImageR\avolumes\x1aN\n" +
+	"\vImagesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05value:\x028\x01\x1a;\n" +
+	"\rReplicasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\",\n" +
 	"\n" +
 	"OpenShared\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\")\n" +
@@ -2878,14 +3008,17 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\vomits_ranks\x18\x98\x02 \x01(\bR\n" +
 	"omitsRanks\"\t\n" +
 	"\aCapture\"\b\n" +
-	"\x06Resume\"\xcc\x02\n" +
+	"\x06Resume\"\x8d\x03\n" +
 	"\x04Save\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12B\n" +
 	"\x0freplica_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\x12N\n" +
 	"\x0ehost_addresses\x18\n" +
 	" \x03(\v2'.gang.worker.v1.Save.HostAddressesEntryR\rhostAddresses\x12\x19\n" +
 	"\bis_local\x18\x14 \x01(\bR\aisLocal\x12&\n" +
-	"\x0fkeeps_data_sets\x18( \x01(\bR\rkeepsDataSets\x1a@\n" +
+	"\x0fkeeps_data_sets\x18( \x01(\bR\rkeepsDataSets\x12\x1d\n" +
+	"\n" +
+	"rank_hosts\x18) \x03(\tR\trankHosts\x12 \n" +
+	"\vcoordinator\x18* \x01(\tR\vcoordinator\x1a@\n" +
 	"\x12HostAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\b\n" +
@@ -2939,11 +3072,12 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\fRepinnedRank\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1b\n" +
 	"\tfrom_cpus\x18\x02 \x03(\x05R\bfromCpus\x12\x17\n" +
-	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xea\b\n" +
+	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\x9a\t\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
-	"\bcounters\x18\x03 \x03(\v2\x1c.gang.vnet.v1.StreamCountersR\bcounters\x121\n" +
+	"\bcounters\x18\x03 \x03(\v2\x1c.gang.vnet.v1.StreamCountersR\bcounters\x12.\n" +
+	"\x0fcounters_digest\x18) \x01(\x06B\x05\xaa\x01\x02\b\x01R\x0ecountersDigest\x121\n" +
 	"\x06images\x18\x04 \x03(\v2\x19.gang.worker.v1.RankImageR\x06images\x121\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x13.gang.v1.SavedImageR\tdirectory\x12'\n" +
 	"\x04logs\x18\x06 \x01(\v2\x13.gang.v1.SavedImageR\x04logs\x122\n" +
@@ -3060,167 +3194,175 @@ func file_internal_protocol_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(PublicationDemand)(0),          // 1: gang.worker.v1.PublicationDemand
 	(*CallGatewayRequest)(nil),      // 2: gang.worker.v1.CallGatewayRequest
 	(*Command)(nil),                 // 3: gang.worker.v1.Command
-	(*OpenShared)(nil),              // 4: gang.worker.v1.OpenShared
-	(*Prepare)(nil),                 // 5: gang.worker.v1.Prepare
-	(*Start)(nil),                   // 6: gang.worker.v1.Start
-	(*Freeze)(nil),                  // 7: gang.worker.v1.Freeze
-	(*Capture)(nil),                 // 8: gang.worker.v1.Capture
-	(*Resume)(nil),                  // 9: gang.worker.v1.Resume
-	(*Save)(nil),                    // 10: gang.worker.v1.Save
-	(*Finish)(nil),                  // 11: gang.worker.v1.Finish
-	(*Presave)(nil),                 // 12: gang.worker.v1.Presave
-	(*Precopy)(nil),                 // 13: gang.worker.v1.Precopy
-	(*Probe)(nil),                   // 14: gang.worker.v1.Probe
-	(*MemoryChange)(nil),            // 15: gang.worker.v1.MemoryChange
-	(*Scan)(nil),                    // 16: gang.worker.v1.Scan
-	(*Receive)(nil),                 // 17: gang.worker.v1.Receive
-	(*WorkAtRisk)(nil),              // 18: gang.worker.v1.WorkAtRisk
-	(*Place)(nil),                   // 19: gang.worker.v1.Place
-	(*Stop)(nil),                    // 20: gang.worker.v1.Stop
-	(*Signal)(nil),                  // 21: gang.worker.v1.Signal
-	(*Throttle)(nil),                // 22: gang.worker.v1.Throttle
-	(*Pause)(nil),                   // 23: gang.worker.v1.Pause
-	(*Repin)(nil),                   // 24: gang.worker.v1.Repin
-	(*RepinnedRank)(nil),            // 25: gang.worker.v1.RepinnedRank
-	(*Result)(nil),                  // 26: gang.worker.v1.Result
-	(*RankImage)(nil),               // 27: gang.worker.v1.RankImage
-	(*MovingVolume)(nil),            // 28: gang.worker.v1.MovingVolume
-	(*VolumeCopies)(nil),            // 29: gang.worker.v1.VolumeCopies
-	(*Failure)(nil),                 // 30: gang.worker.v1.Failure
-	(*Report)(nil),                  // 31: gang.worker.v1.Report
-	(*RankExit)(nil),                // 32: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 33: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 34: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 35: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 36: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 37: gang.worker.v1.ReadStdinRequest
-	nil,                             // 38: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 39: gang.worker.v1.Result.PidsEntry
-	(*HostFileList_DataSet)(nil),    // 40: gang.worker.v1.HostFileList.DataSet
-	(*gangpb.JobIncarnation)(nil),   // 41: gang.v1.JobIncarnation
-	(*vnetpb.GatewayRequest)(nil),   // 42: gang.vnet.v1.GatewayRequest
-	(*gangpb.Job)(nil),              // 43: gang.v1.Job
-	(*gangpb.JobSignal)(nil),        // 44: gang.v1.JobSignal
-	(*gangpb.CheckpointPlan)(nil),   // 45: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 46: google.protobuf.Duration
-	(*stragglerpb.Restraint)(nil),   // 47: gang.straggler.v1.Restraint
-	(*vnetpb.StreamCounters)(nil),   // 48: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 49: gang.v1.SavedImage
-	(*gangpb.PrepareTimes)(nil),     // 50: gang.v1.PrepareTimes
-	(*gangpb.Cause)(nil),            // 51: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 52: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 53: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 54: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 55: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 56: gang.v1.LogRecord
-	(*emptypb.Empty)(nil),           // 57: google.protobuf.Empty
-	(*gangpb.Chunk)(nil),            // 58: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 59: gang.pmi.v1.BarrierResponse
-	(*vnetpb.GatewayResponse)(nil),  // 60: gang.vnet.v1.GatewayResponse
+	(*PackedFields)(nil),            // 4: gang.worker.v1.PackedFields
+	(*OpenShared)(nil),              // 5: gang.worker.v1.OpenShared
+	(*Prepare)(nil),                 // 6: gang.worker.v1.Prepare
+	(*Start)(nil),                   // 7: gang.worker.v1.Start
+	(*Freeze)(nil),                  // 8: gang.worker.v1.Freeze
+	(*Capture)(nil),                 // 9: gang.worker.v1.Capture
+	(*Resume)(nil),                  // 10: gang.worker.v1.Resume
+	(*Save)(nil),                    // 11: gang.worker.v1.Save
+	(*Finish)(nil),                  // 12: gang.worker.v1.Finish
+	(*Presave)(nil),                 // 13: gang.worker.v1.Presave
+	(*Precopy)(nil),                 // 14: gang.worker.v1.Precopy
+	(*Probe)(nil),                   // 15: gang.worker.v1.Probe
+	(*MemoryChange)(nil),            // 16: gang.worker.v1.MemoryChange
+	(*Scan)(nil),                    // 17: gang.worker.v1.Scan
+	(*Receive)(nil),                 // 18: gang.worker.v1.Receive
+	(*WorkAtRisk)(nil),              // 19: gang.worker.v1.WorkAtRisk
+	(*Place)(nil),                   // 20: gang.worker.v1.Place
+	(*Stop)(nil),                    // 21: gang.worker.v1.Stop
+	(*Signal)(nil),                  // 22: gang.worker.v1.Signal
+	(*Throttle)(nil),                // 23: gang.worker.v1.Throttle
+	(*Pause)(nil),                   // 24: gang.worker.v1.Pause
+	(*Repin)(nil),                   // 25: gang.worker.v1.Repin
+	(*RepinnedRank)(nil),            // 26: gang.worker.v1.RepinnedRank
+	(*Result)(nil),                  // 27: gang.worker.v1.Result
+	(*RankImage)(nil),               // 28: gang.worker.v1.RankImage
+	(*MovingVolume)(nil),            // 29: gang.worker.v1.MovingVolume
+	(*VolumeCopies)(nil),            // 30: gang.worker.v1.VolumeCopies
+	(*Failure)(nil),                 // 31: gang.worker.v1.Failure
+	(*Report)(nil),                  // 32: gang.worker.v1.Report
+	(*RankExit)(nil),                // 33: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 34: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 35: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 36: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 37: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 38: gang.worker.v1.ReadStdinRequest
+	nil,                             // 39: gang.worker.v1.PackedFields.ImagesEntry
+	nil,                             // 40: gang.worker.v1.PackedFields.ReplicasEntry
+	nil,                             // 41: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 42: gang.worker.v1.Result.PidsEntry
+	(*HostFileList_DataSet)(nil),    // 43: gang.worker.v1.HostFileList.DataSet
+	(*gangpb.JobIncarnation)(nil),   // 44: gang.v1.JobIncarnation
+	(*vnetpb.GatewayRequest)(nil),   // 45: gang.vnet.v1.GatewayRequest
+	(*gangpb.SavedImage)(nil),       // 46: gang.v1.SavedImage
+	(*gangpb.Job)(nil),              // 47: gang.v1.Job
+	(*gangpb.JobSignal)(nil),        // 48: gang.v1.JobSignal
+	(*gangpb.CheckpointPlan)(nil),   // 49: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 50: google.protobuf.Duration
+	(*stragglerpb.Restraint)(nil),   // 51: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 52: gang.vnet.v1.StreamCounters
+	(*gangpb.PrepareTimes)(nil),     // 53: gang.v1.PrepareTimes
+	(*gangpb.Cause)(nil),            // 54: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 55: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 56: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 57: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 58: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 59: gang.v1.LogRecord
+	(*emptypb.Empty)(nil),           // 60: google.protobuf.Empty
+	(*gangpb.Chunk)(nil),            // 61: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 62: gang.pmi.v1.BarrierResponse
+	(*vnetpb.GatewayResponse)(nil),  // 63: gang.vnet.v1.GatewayResponse
 }
 var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
-	41, // 0: gang.worker.v1.CallGatewayRequest.job:type_name -> gang.v1.JobIncarnation
-	42, // 1: gang.worker.v1.CallGatewayRequest.request:type_name -> gang.vnet.v1.GatewayRequest
-	41, // 2: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
-	4,  // 3: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
-	5,  // 4: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
-	6,  // 5: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
-	7,  // 6: gang.worker.v1.Command.freeze:type_name -> gang.worker.v1.Freeze
-	8,  // 7: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
-	10, // 8: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
-	11, // 9: gang.worker.v1.Command.finish:type_name -> gang.worker.v1.Finish
-	13, // 10: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
-	17, // 11: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
-	19, // 12: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
-	20, // 13: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
-	21, // 14: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
-	22, // 15: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
-	24, // 16: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
-	9,  // 17: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
-	16, // 18: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
-	14, // 19: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
-	12, // 20: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
-	23, // 21: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
-	43, // 22: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	43, // 23: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	44, // 24: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
-	45, // 25: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	46, // 26: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	38, // 27: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	45, // 28: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
-	46, // 29: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	46, // 30: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	43, // 31: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	27, // 32: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	18, // 33: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	46, // 34: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	46, // 35: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	43, // 36: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	46, // 37: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	44, // 38: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	46, // 39: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	47, // 40: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
-	30, // 41: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	39, // 42: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	48, // 43: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	27, // 44: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	49, // 45: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	49, // 46: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	49, // 47: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	49, // 48: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
-	30, // 49: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
-	25, // 50: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	18, // 51: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	15, // 52: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	50, // 53: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	49, // 54: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	28, // 55: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
-	29, // 56: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
-	0,  // 57: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	51, // 58: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	52, // 59: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	53, // 60: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	32, // 61: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	46, // 62: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	30, // 63: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	1,  // 64: gang.worker.v1.Report.publication_demand:type_name -> gang.worker.v1.PublicationDemand
-	54, // 65: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	40, // 66: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
-	41, // 67: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	41, // 68: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	55, // 69: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	41, // 70: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	56, // 71: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	41, // 72: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	3,  // 73: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	41, // 74: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	41, // 75: gang.worker.v1.Worker.CheckIntegrity:input_type -> gang.v1.JobIncarnation
-	41, // 76: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	34, // 77: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	35, // 78: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	36, // 79: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	37, // 80: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	2,  // 81: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
-	26, // 82: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	31, // 83: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	57, // 84: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
-	33, // 85: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	58, // 86: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	59, // 87: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	57, // 88: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	58, // 89: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	60, // 90: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
-	82, // [82:91] is the sub-list for method output_type
-	73, // [73:82] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	44, // 0: gang.worker.v1.CallGatewayRequest.job:type_name -> gang.v1.JobIncarnation
+	45, // 1: gang.worker.v1.CallGatewayRequest.request:type_name -> gang.vnet.v1.GatewayRequest
+	44, // 2: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	4,  // 3: gang.worker.v1.Command.packed:type_name -> gang.worker.v1.PackedFields
+	5,  // 4: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
+	6,  // 5: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
+	7,  // 6: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
+	8,  // 7: gang.worker.v1.Command.freeze:type_name -> gang.worker.v1.Freeze
+	9,  // 8: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
+	11, // 9: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
+	12, // 10: gang.worker.v1.Command.finish:type_name -> gang.worker.v1.Finish
+	14, // 11: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
+	18, // 12: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
+	20, // 13: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
+	21, // 14: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
+	22, // 15: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
+	23, // 16: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
+	25, // 17: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
+	10, // 18: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
+	17, // 19: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
+	15, // 20: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
+	13, // 21: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
+	24, // 22: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
+	39, // 23: gang.worker.v1.PackedFields.images:type_name -> gang.worker.v1.PackedFields.ImagesEntry
+	40, // 24: gang.worker.v1.PackedFields.replicas:type_name -> gang.worker.v1.PackedFields.ReplicasEntry
+	46, // 25: gang.worker.v1.PackedFields.volumes:type_name -> gang.v1.SavedImage
+	47, // 26: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	47, // 27: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	48, // 28: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
+	49, // 29: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	50, // 30: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	41, // 31: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	49, // 32: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	50, // 33: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	50, // 34: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	47, // 35: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	28, // 36: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	19, // 37: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	50, // 38: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	50, // 39: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	47, // 40: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	50, // 41: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	48, // 42: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	50, // 43: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	51, // 44: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	31, // 45: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	42, // 46: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	52, // 47: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	28, // 48: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	46, // 49: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	46, // 50: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	46, // 51: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	46, // 52: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	31, // 53: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
+	26, // 54: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	19, // 55: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	16, // 56: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	53, // 57: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	46, // 58: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	29, // 59: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	30, // 60: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	0,  // 61: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	54, // 62: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	55, // 63: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	56, // 64: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	33, // 65: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	50, // 66: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	31, // 67: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	1,  // 68: gang.worker.v1.Report.publication_demand:type_name -> gang.worker.v1.PublicationDemand
+	57, // 69: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	43, // 70: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
+	44, // 71: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	44, // 72: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	58, // 73: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	44, // 74: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	59, // 75: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	44, // 76: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	46, // 77: gang.worker.v1.PackedFields.ImagesEntry.value:type_name -> gang.v1.SavedImage
+	3,  // 78: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	44, // 79: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	44, // 80: gang.worker.v1.Worker.CheckIntegrity:input_type -> gang.v1.JobIncarnation
+	44, // 81: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	35, // 82: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	36, // 83: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	37, // 84: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	38, // 85: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	2,  // 86: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
+	27, // 87: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	32, // 88: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	60, // 89: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
+	34, // 90: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	61, // 91: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	62, // 92: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	60, // 93: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	61, // 94: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	63, // 95: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
+	87, // [87:96] is the sub-list for method output_type
+	78, // [78:87] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }
@@ -3255,7 +3397,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_workerpb_worker_proto_rawDesc), len(file_internal_protocol_workerpb_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

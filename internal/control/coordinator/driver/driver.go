@@ -172,8 +172,10 @@ func (d *Driver) perform(effects coordinator.Effects) {
 			log.MarkCommitted()
 		}
 	}
+	var packers packerSet
 	for _, request := range effects.Requests {
-		d.tasks.Go(func() { d.post(d.send(request)) })
+		pack := packers.getPackFunc(request)
+		d.tasks.Go(func() { d.post(d.send(pack())) })
 	}
 	if effects.Watch != nil {
 		d.updateWatches(effects.Watch)

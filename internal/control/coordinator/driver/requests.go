@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -120,5 +121,30 @@ func (d *Driver) watch(ctx context.Context, host, address string) error {
 			return err
 		}
 		d.post(coordinator.HostReport{Host: host, Report: report})
+	}
+}
+
+// packerSet holds a workerpb.NewPacker for each command of one event.
+type packerSet map[*workerpb.Command]func() (func(host string) *workerpb.Command, error)
+
+// getPackFunc returns a function that returns the form of request for the wire. That may run on any goroutine.
+func (s *packerSet) getPackFunc(request coordinator.Request) func() coordinator.Request {
+	command, isCommand := request.Message.(*workerpb.Command)
+	if !isCommand {
+		return func() coordinator.Request { return request }
+	}
+	if *s == nil {
+		*s = packerSet{}
+	}
+	if (*s)[command] == nil {
+		(*s)[command] = sync.OnceValues(func() (func(string) *workerpb.Command, error) { return workerpb.NewPacker(command) })
+	}
+	getPacker := (*s)[command]
+	return func() coordinator.Request {
+		// A command that cannot be encoded here fails in the same way when it is sent.
+		if pack, err := getPacker(); err == nil {
+			request.Message = pack(request.Host)
+		}
+		return request
 	}
 }

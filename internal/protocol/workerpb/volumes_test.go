@@ -1,4 +1,4 @@
-package worker
+package workerpb
 
 import (
 	"strings"
@@ -24,7 +24,7 @@ func TestRestartSpreadsVolumesOverHostsWithRanks(t *testing.T) {
 			saved := &gangpb.SavedImage{Holders: []*gangpb.Holder{{Host: holders[:1]}, {Host: holders[1:]}}}
 			description.Checkpoint.DirectoryVolumes = append(description.Checkpoint.DirectoryVolumes, saved)
 		}
-		if actual := strings.Join(assignVolumes(description), ""); actual != c.expected {
+		if actual := strings.Join(AssignVolumes(description), ""); actual != c.expected {
 			t.Errorf("ranks on %s and volumes on %s give %s, expected %s", c.rankHosts, c.holders, actual, c.expected)
 		}
 	}
