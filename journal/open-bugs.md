@@ -20,7 +20,7 @@ These are in addition to the README's list. Most are known only from reading the
 
 | Area | Bug |
 |---|---|
-| Job directory | A call can wait for a server with a storage error until the job restarts. The 20 s for which a probe of mappings waits for read-ahead count wall time, also in an outage |
+| Job directory | A call can wait for a server with a storage error until the job restarts |
 | Named pipes | A restart within the 10 s of a pipe between VMs forgets the earlier opens. A pipe that appears later in a host tree is writable |
 | Live bases | After the host replaces a root, a write can get `EROFS` for 1 s, and `..` needs no search permission: [why](live-base.md#what-linux-does-not-allow). A directory that arrives where the job has removed one of its own stays hidden |
 | Processes | Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. A background process that waits without end for a lock holds the job. A killed agent can stay in state `D` until another starts |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
@@ -36,6 +37,8 @@ type connection struct {
 	blocks    *blockCache
 	volume    *Volume
 	peers     *peerPool
+	// volumeReadCount is the number of reads that wait for volumes.
+	volumeReadCount atomic.Int64
 
 	mu            sync.Mutex
 	lastRequestID uint64

@@ -74,6 +74,8 @@ func (c *connection) read(read remoteRead, handler responseHandler) {
 
 func (c *connection) completeRead(read remoteRead, response *jobfspb.Response, serverData *wire.Buffer, handler responseHandler) {
 	defer serverData.Release()
+	c.volumeReadCount.Add(1)
+	defer c.volumeReadCount.Add(-1)
 	start, end := clipRead(read.extent.Offset, read.extent.Length, response.Inode.GetAttributes().GetSize())
 	buffer := wire.NewBuffer(int(end - start))
 	defer buffer.Release()

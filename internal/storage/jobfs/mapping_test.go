@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -172,4 +173,24 @@ func TestConflictingSharedMappingIsFatal(t *testing.T) {
 			expectEqual(t, "snapshot fails", errors.Is(err, ErrMappingConflict), true)
 		})
 	}
+}
+
+func TestProbeOutlastsASilentServer(t *testing.T) {
+	previousTimeout := probeRoundTimeout
+	probeRoundTimeout = time.Microsecond
+	t.Cleanup(func() { probeRoundTimeout = previousTimeout })
+	job := startJob(t, createFiles(t.TempDir(), map[string]string{"shared": "...."}))
+	mount, selectAll := job.mount(0, 0), func(uint64) bool { return true }
+	mapping := startMappingProcess(t, mount, false)
+	mapping.evaluate("0")
+	job.server.mu.Lock()
+	must(fmt.Fprintln(mapping.input, "data[0]"))
+	waitUntil(t, "the page fault waits", func() bool { return !mount.waitForPageReads(selectAll) })
+	requestCount, result := mount.countRequests(), make(chan error, 1)
+	go func() { result <- mount.forwardCloses(selectAll) }()
+	waitUntil(t, "the probe has asked the server or has ended", func() bool { return mount.countRequests() > requestCount || len(result) > 0 })
+	hasEnded := len(result) > 0
+	job.server.mu.Unlock()
+	expectEqual(t, "the probe has ended while the server was silent", hasEnded, false)
+	check(<-result)
 }

@@ -10,10 +10,13 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
+// probeRoundTimeout is a variable for tests.
+var probeRoundTimeout = time.Second
+
 const (
-	// probeTimeout bounds the wait of a probe for read-ahead, which may in turn wait for the prober.
-	probeTimeout     = 20 * time.Second
-	renamePollPeriod = 10 * time.Millisecond
+	// maxProbeRoundCount bounds the wait of a probe for read-ahead, which may in turn wait for the prober.
+	maxProbeRoundCount = 20
+	renamePollPeriod   = 10 * time.Millisecond
 )
 
 // inodeFilter is a set of inode numbers with a fixed size, and therefore with false positives.
@@ -62,11 +65,23 @@ func (m *Mount) forwardCloses(isSelected func(inode uint64) bool) error {
 	if err := m.device.Drain(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(m.ctx, probeTimeout)
-	defer cancel()
-	// After the timeout, the file counts as open.
-	_ = m.device.WaitForTransfers(ctx, func(t fusedev.Transfer) bool { return isSelected(t.NodeID) && t.UsesPageCache && !t.IsWrite })
+	// After the last round, the file counts as open. A round in which the server or a volume is silent does not count.
+	for roundCount := 0; roundCount < maxProbeRoundCount && !m.waitForPageReads(isSelected); {
+		if _, err := m.connection.call(m.ctx, &jobfspb.Request{Mount: m.id, Operation: &jobfspb.Request_GetUsage{GetUsage: true}}); err != nil {
+			return err
+		}
+		if m.connection.volumeReadCount.Load() == 0 {
+			roundCount++
+		}
+	}
 	return m.device.Drain()
+}
+
+// waitForPageReads reports whether the reads into the page cache of the selected inodes have ended within probeRoundTimeout.
+func (m *Mount) waitForPageReads(isSelected func(inode uint64) bool) bool {
+	ctx, cancel := context.WithTimeout(m.ctx, probeRoundTimeout)
+	defer cancel()
+	return m.device.WaitForTransfers(ctx, func(t fusedev.Transfer) bool { return isSelected(t.NodeID) && t.UsesPageCache && !t.IsWrite }) == nil
 }
 
 // followRename makes the kernel move a directory that another mount has renamed to path. It does not wait
