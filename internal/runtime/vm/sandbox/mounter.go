@@ -145,9 +145,9 @@ func (m *mounter) hide(paths ...string) error {
 		case err == nil && info.IsDir():
 			m.covers[path], err = emptyDirectoryPath, m.hideDirectory(path)
 		case err == nil && !info.Mode().IsRegular():
-			err = m.bind(emptyFilePath, path) // What replaces a socket or a named pipe may be data.
+			err = hideFile(emptyFilePath, path) // What replaces a socket or a named pipe may be data.
 		case err == nil:
-			m.covers[path], err = emptyFilePath, m.bind(emptyFilePath, path)
+			m.covers[path], err = emptyFilePath, hideFile(emptyFilePath, path)
 		}
 		if err != nil {
 			return fmt.Errorf("hide %s: %w", path, err)
@@ -162,7 +162,21 @@ func (m *mounter) hideDirectory(path string) error {
 		return err
 	}
 	m.hidingScaffolds = append(m.hidingScaffolds, scaffold.descriptor)
-	if err := moveTree(scaffold); !errors.Is(err, fs.ErrNotExist) { // The host may have just removed it.
+	return attachCover(scaffold)
+}
+
+func hideFile(source, path string) error {
+	cover, err := cloneTree(source, path, readOnlyAttributes)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(cover.descriptor)
+	return attachCover(cover)
+}
+
+// attachCover accepts that the host has just removed the cover's target.
+func attachCover(cover tree) error {
+	if err := moveTree(cover); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -36,3 +36,14 @@ func TestHiddenDirectoryMayBeRemovedDuringStart(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The key of another cluster may be removed after the sandbox has found it.
+func TestHiddenFileMayBeRemovedDuringStart(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	directory := t.TempDir()
+	if err := errors.Join(os.WriteFile(directory+"/empty", nil, 0o444), hideFile(directory+"/empty", directory+"/removed")); err != nil {
+		t.Fatal(err)
+	}
+}
