@@ -75,10 +75,15 @@ func (t *Thread) isNotifiedCallReady() bool {
 		unix.SYS_MAP_SHADOW_STACK, unix.SYS_STAT, unix.SYS_FSTAT, unix.SYS_LSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_GETDENTS,
 		unix.SYS_GETDENTS64, unix.SYS_GETRUSAGE, unix.SYS_TIMES, unix.SYS_CLOCK_GETTIME, unix.SYS_ARCH_PRCTL, unix.SYS_PTRACE,
 		unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINK, unix.SYS_LINKAT,
+		unix.SYS_MUNMAP, unix.SYS_EXIT_GROUP, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_OPENAT2,
 		unix.SYS_COPY_FILE_RANGE, unix.SYS_IOCTL: // A VM has no terminal, or other device whose ioctl waits.
 		return true
 	case unix.SYS_FLOCK, unix.SYS_FCNTL:
 		return t.buildNonblockingLockCall() == nil
+	case unix.SYS_OPEN:
+		return second&unix.O_DIRECT != 0
+	case unix.SYS_OPENAT:
+		return third&unix.O_DIRECT != 0
 	case unix.SYS_CONNECT:
 		return t.isNonblocking(first)
 	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_RECVMSG:
