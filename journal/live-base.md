@@ -128,8 +128,18 @@ A name outside the live bases is not the job's to write. It keeps the old conten
 The server does not know which directories are current ones, and cannot hold a descriptor for each that was looked up. So it remembers the identity of a directory that vanishes. If a request names its inode afterwards, a process must
 hold it, and the same search finds its new path.
 
-This covers only a directory in which the job has changed nothing (`directory/changed-directory-ignores-host-rename`). The inputs, the marks of published files, the originals and the undone changes are all keyed by path, and
-would have to move together, also across a rollback. Not built.
+A directory in which the job has changed something is examined at each lookup instead, and searched for when it is missing or has another identity.
+
+| Option | Result |
+|---|---|
+| Fail the job | Also fails a job whose finished results the user archives with `mv` |
+| Read the new path, and write the old one | The old name still leads somewhere, and the output splits the directory |
+| **Move the inode, its whiteouts and its inputs, as if the job had found it there** | Chosen. It fails by name only if the job has state under both names |
+
+Publishing all its files again would bring back those that a consumer has deleted. Publishing none would lose those that a concurrent publication wrote to the old path. So the server records the newest publication after which it saw the directory
+at its path, supersedes the files up to that one, and publishes the rest again.
+
+Writing this showed a loss in the first version of superseding: a published file that the user moves away and back has a matching mark again, and the next transfer removed it as obsolete. The listing now names the superseded versions.
 
 ## What Linux does not allow
 

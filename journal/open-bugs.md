@@ -6,7 +6,6 @@ The README's known issues give the trigger, effect and test of each expected fai
 
 | Bugs | Cause, and what was tried |
 |---|---|
-| `changed-directory-ignores-host-rename` | The job's records are keyed by path: [live bases](live-base.md#directories-that-the-host-renames) |
 | An uploaded root, or a run directory outside a live base, that the host replaces | Its mount point is the host's own directory entry, so the mount detaches. That is detected, and the job restarts: [roots](roots.md) |
 | `pipe-keeps-rolled-back-number` | A pipe cannot be both prompt and exact. The exact default was built, and stalled programs that wait for a line: [the options](redirected-output.md#the-default-for-a-pipe) |
 | Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
@@ -22,7 +21,7 @@ These are in addition to the README's list. Most are known only from reading the
 |---|---|
 | Job directory | A call can wait for a server with a storage error until the job restarts |
 | Named pipes | A restart within the 10 s of a pipe between VMs forgets the earlier opens. A pipe that appears later in a host tree is writable |
-| Live bases | After the host replaces a root, a write can get `EROFS` for 1 s, and `..` needs no search permission: [why](live-base.md#what-linux-does-not-allow). A directory that arrives where the job has removed one of its own stays hidden |
+| Live bases | After the host replaces a root, a write can get `EROFS` for 1 s, and `..` needs no search permission: [why](live-base.md#what-linux-does-not-allow). If the job removes a directory that a checkpoint has and the base does not have yet, it cannot tell its own output from another's directory of that name, and hides both |
 | Processes | Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. A background process that waits without end for a lock holds the job. A killed agent can stay in state `D` until another starts |
 | Steps | A static `mpirun` is not replaced. Each slot fetches the whole PMI table, so a step's start sends a quadratic number of bytes. A small step can overtake a waiting one without limit |
 | Outages | A stream whose receive window was full can stay idle for as long as the outage lasted. Before Linux 6.15, an agent that stalls for 3 s in an outage can cost a restart. The standby fetches no job directory for a lost coordinator. An overloaded host can be evicted although it is healthy |

@@ -19,6 +19,10 @@ var lockKinds = map[string]vmpb.Lock_Kind{
 	"POSIX": vmpb.Lock_KIND_POSIX, "OFDLCK": vmpb.Lock_KIND_OPEN_FILE, "FLOCK": vmpb.Lock_KIND_FLOCK,
 }
 
+func convertLock(lock procfs.Lock) *vmpb.Lock {
+	return &vmpb.Lock{Kind: lockKinds[lock.Kind], IsExclusive: lock.IsExclusive, Start: lock.Start, Length: lock.Length}
+}
+
 // descriptorCapture saves the descriptors of all processes and the descriptions that they share.
 type descriptorCapture struct {
 	*capture
@@ -131,7 +135,7 @@ func (c *descriptorCapture) addInternal(ctx context.Context, p *capturedProcess,
 		if lockKinds[lock.Kind] == vmpb.Lock_KIND_UNSPECIFIED {
 			return newUnsupportedError("a lock of type %s on %s", lock.Kind, d.link)
 		}
-		saved.Locks = append(saved.Locks, &vmpb.Lock{Kind: lockKinds[lock.Kind], IsExclusive: lock.IsExclusive, Start: lock.Start, Length: lock.Length})
+		saved.Locks = append(saved.Locks, convertLock(lock))
 	}
 	state := c.snapshot.state
 	var isShared bool

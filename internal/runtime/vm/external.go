@@ -210,6 +210,11 @@ func (f *Frozen) installFiles(files map[FileID]*os.File) error {
 			return err
 		}
 	}
+	return f.replaceInProcesses(files)
+}
+
+// replaceInProcesses installs each of files in place of the scanned descriptors with its ID.
+func (f *Frozen) replaceInProcesses(files map[FileID]*os.File) error {
 	for _, p := range f.listLiveProcesses() {
 		if len(p.descriptors) == 0 {
 			continue

@@ -90,7 +90,9 @@ func (j *injector) addExternalFile(file *os.File, number int, statusFlags uint32
 	if err := useHandle(file, func(h handle) error { return j.addFile(h, closeOnExec) }); err != nil {
 		return err
 	}
-	j.addStatusFlags(number, statusFlags)
+	if statusFlags&unix.O_PATH == 0 {
+		j.addStatusFlags(number, statusFlags)
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -73,84 +74,110 @@ func (f *Frozen) reenterDirectories() error {
 		paths[key.(inodeKey)] = path.(string)
 		f.vm.replacements.directories.paths.CompareAndDelete(key, path)
 	}
+	// The locks are listed first, because closing a descriptor of a directory releases the process's record locks on it.
+	opened, err := f.listOpenDirectories(paths)
+	if err != nil {
+		return err
+	}
 	for _, p := range f.listLiveProcesses() {
 		directory, err := resolveLink(p.pid, "cwd")
 		if path := paths[directory.key]; err == nil && path != "" {
-			err = p.reopenDirectory(directory.key, path, unix.O_PATH, func(batch *ptrace.Batch, opened uint64) {
-				batch.Add("enter "+path, unix.SYS_FCHDIR, opened).AllowFailure() // The process may have lost its permission.
+			err = p.reopenDirectory(directory.key, path, unix.O_PATH, func(batch *ptrace.Batch, number uint64) error {
+				batch.Add("enter "+path, unix.SYS_FCHDIR, number).AllowFailure() // The process may have lost its permission.
+				return nil
 			})
-		}
-		if err == nil {
-			err = p.replaceDirectoryDescriptors(paths)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return f.replaceOpenDirectories(opened, paths)
 }
 
-// replaceDirectoryDescriptors opens each directory in paths again that p has open. The descriptors of one description keep sharing it.
-// One with a lock stays, because another process could take the lock meanwhile.
-func (p *process) replaceDirectoryDescriptors(paths map[inodeKey]string) error {
-	links, err := procfs.ListDescriptors(p.pid)
-	if err != nil {
-		return err
+// openDirectory is a descriptor of a renamed directory.
+type openDirectory struct {
+	process *process
+	// index is the position in process.descriptors.
+	index int
+	key   inodeKey
+	// description is equal for the descriptors that share one, and is no ID of a socket or pipe.
+	description FileID
+	info        procfs.DescriptorInfo
+}
+
+func (f *Frozen) listOpenDirectories(paths map[inodeKey]string) (opened []openDirectory, err error) {
+	if err := f.scanDescriptors(); err != nil {
+		return nil, err
 	}
-	type description struct {
-		key inodeKey
-		// numbers and infos have one element for each descriptor.
-		numbers []int
-		infos   []procfs.DescriptorInfo
-	}
-	var descriptions []*description
+	f.isScanned = false
 	var known descriptionSet
-	for _, link := range links {
-		directory, err := resolveLink(p.pid, fmt.Sprint("fd/", link.Number))
-		if err != nil || paths[directory.key] == "" {
-			continue
+	for _, p := range f.listLiveProcesses() {
+		for index, d := range p.descriptors {
+			directory, err := resolveLink(p.pid, fmt.Sprint("fd/", d.number))
+			if err != nil || paths[directory.key] == "" {
+				continue
+			}
+			info, infoErr := procfs.ReadDescriptorInfo(p.pid, d.number)
+			description, _, err := known.insert(p.pid, d.number, uint32(len(known)))
+			if err := errors.Join(infoErr, err); err != nil {
+				return nil, err
+			}
+			opened = append(opened, openDirectory{p, index, directory.key, math.MaxUint64 - FileID(description), info})
 		}
-		info, infoErr := procfs.ReadDescriptorInfo(p.pid, link.Number)
-		index, isKnown, err := known.insert(p.pid, link.Number, uint32(len(descriptions)))
-		if err := errors.Join(infoErr, err); err != nil {
-			return err
-		}
-		if !isKnown {
-			descriptions = append(descriptions, &description{key: directory.key})
-		}
-		d := descriptions[index]
-		d.numbers, d.infos = append(d.numbers, link.Number), append(d.infos, info)
 	}
-	for _, d := range descriptions {
-		first, path := d.infos[0], paths[d.key]
-		if len(first.Locks) > 0 {
+	return opened, nil
+}
+
+// replaceOpenDirectories opens each description again by its new path, with its flags, offset and locks. No process can take a lock meanwhile, because all are frozen.
+func (f *Frozen) replaceOpenDirectories(opened []openDirectory, paths map[inodeKey]string) error {
+	files := map[FileID]*os.File{}
+	defer closeReplacements(files)
+	for _, d := range opened {
+		p, path := d.process, paths[d.key]
+		if p.descriptors[d.index].id = d.description; files[d.description] != nil {
 			continue
 		}
-		err := p.reopenDirectory(d.key, path, first.Flags, func(batch *ptrace.Batch, opened uint64) {
-			if first.Offset != 0 {
-				batch.Add("seek in "+path, unix.SYS_LSEEK, opened, uint64(first.Offset), unix.SEEK_SET)
+		err := p.reopenDirectory(d.key, path, d.info.Flags, func(batch *ptrace.Batch, number uint64) error {
+			if d.info.Offset != 0 {
+				batch.Add("seek in "+path, unix.SYS_LSEEK, number, uint64(d.info.Offset), unix.SEEK_SET)
 			}
-			for index, number := range d.numbers {
-				batch.Add("replace a descriptor of "+path, unix.SYS_DUP3, opened, uint64(number), uint64(d.infos[index].Flags&unix.O_CLOEXEC)).AllowFailure() // The limit of descriptors may be lower now.
+			fetched, err := fetchDescriptor(p.pid, int(number))
+			if err == nil {
+				files[d.description] = os.NewFile(uintptr(fetched), path)
 			}
+			return err
 		})
 		if err != nil {
 			return err
 		}
 	}
+	if err := f.replaceInProcesses(files); err != nil {
+		return err
+	}
+	for _, d := range opened {
+		j := newInjector(d.process, -1, -1)
+		for _, lock := range d.info.Locks {
+			addLock(j, uint64(d.process.descriptors[d.index].number), convertLock(lock))
+		}
+		if len(d.info.Locks) > 0 {
+			if err := j.flush(); err != nil {
+				return fmt.Errorf("lock the renamed directory %s again: %w", paths[d.key], err)
+			}
+		}
+	}
 	return nil
 }
 
-// reopenDirectory opens path with flags in p, runs the calls that addCalls adds, and closes it. It does nothing unless path still leads to the directory key.
-func (p *process) reopenDirectory(key inodeKey, path string, flags uint32, addCalls func(batch *ptrace.Batch, opened uint64)) error {
+// reopenDirectory opens path with flags in p, runs the calls that use adds, and closes it. It does nothing unless path still leads to the directory key.
+func (p *process) reopenDirectory(key inodeKey, path string, flags uint32, use func(batch *ptrace.Batch, number uint64) error) (useErr error) {
 	var opening, using ptrace.Batch
 	opened := opening.Add("open "+path, unix.SYS_OPENAT, currentDirectory, opening.PutBytes([]byte(path)), uint64(flags|unix.O_DIRECTORY)).AllowFailure()
 	if err := p.run(&opening); err != nil || opened.GetError() != nil {
 		return err
 	}
 	if directory, err := resolveLink(p.pid, fmt.Sprint("fd/", opened.Result)); err == nil && directory.key == key {
-		addCalls(&using, opened.Result)
+		useErr = use(&using, opened.Result)
 	}
 	using.Add("close "+path, unix.SYS_CLOSE, opened.Result)
-	return p.run(&using)
+	return errors.Join(useErr, p.run(&using))
 }

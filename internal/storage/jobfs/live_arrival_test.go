@@ -1,10 +1,12 @@
 package jobfs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -209,4 +211,98 @@ func TestProcessFollowsADirectoryThatTheHostRenames(t *testing.T) {
 			expectEqual(t, "the output at the new path", string(must(os.ReadFile(base+"/"+test.newPath+"/output"))), "written\n")
 		})
 	}
+}
+
+func TestChangedDirectoryFollowsTheHostsRename(t *testing.T) {
+	const changes = "cd runs/active; echo own >own; echo changed >changed; echo more >>log; rm removed; mkdir made; echo inner >made/file; echo deep >sub/own"
+	const view = "find . -type f | sort; cat own changed log input made/file sub/input"
+	files := map[string]string{"runs/active/input": "input\n", "runs/active/changed": "old\n", "runs/active/log": "start\n", "runs/active/removed": "", "runs/active/sub/input": "sub\n", "archive/file": ""}
+	for hostScript, laterScript := range map[string]string{
+		"mv runs/active runs/done":                    "cat /proc/$0/input; ls runs",
+		"mv runs/active archive/done":                 "ls runs; cat archive/done/own",
+		"mv runs old":                                 "cat /proc/$0/input; ls",
+		"mv runs/active runs/done; mkdir runs/active": "ls runs/active; echo new >runs/active/own",
+		"mv runs/active runs/taken":                   "mkdir runs/active; echo new >runs/active/own",
+	} {
+		for _, isPublished := range []bool{false, true} {
+			t.Run(fmt.Sprint(hostScript, " ", isPublished), func(t *testing.T) {
+				j, plain := startPublishingJob(t, files, PublishedPaths{All: isPublished}), createFiles(t.TempDir(), files)
+				var outputs []string
+				for _, mount := range []testMount{{&Mount{config: MountConfig{Path: plain}}}, j.mounts[0]} {
+					mount.runScript(t, changes)
+					directory, other := mount.open("runs/active", unix.O_RDONLY|unix.O_DIRECTORY), mount
+					if mount.config.Path == plain {
+						runOnHost(plain, hostScript)
+					} else {
+						if other = j.mounts[1]; isPublished {
+							j.publish(Publication{})
+							j.waitForRecalls()
+							mount.runScript(t, "ls -R runs")
+						}
+						time.Sleep(baseDirectoryLifetime) // The cached names expire.
+						runOnHost(j.workingDirectory, hostScript)
+					}
+					link := fmt.Sprintf("%d/fd/%d", os.Getpid(), directory)
+					output := mount.runScript(t, strings.ReplaceAll(laterScript, "$0", link))
+					outputs = append(outputs, output+" "+mount.runScript(t, "cd /proc/"+link+"; echo again >changed; echo last >>log;"+view)+" "+other.runScript(t, "find . | sort"))
+					check(unix.Close(directory))
+				}
+				expectEqual(t, "the job's view", outputs[1], outputs[0])
+				j.publish(Publication{IsFinal: true})
+				expectTree(t, j.workingDirectory, describeTree(plain))
+			})
+		}
+	}
+}
+
+func TestChangesUnderBothNamesOfADirectoryFailTheJob(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"active/input": ""})
+	j := startLiveJob(t, base)
+	mount := j.mount(0, 0)
+	mount.runScript(t, "touch active/first")
+	runOnHost(base, "mv active done")
+	mount.runScript(t, "touch done/second")
+	command := mount.runShell("ls active")
+	check(command.Start())
+	if err := <-j.fatalErrors; !errors.Is(err, ErrBaseChanged) || !strings.Contains(err.Error(), base+"/active") {
+		t.Errorf("error %v, expected ErrBaseChanged with the path", err)
+	}
+	j.stop()
+	_ = command.Wait()
+}
+
+func TestPublishedFileThatTheUserMovesBackStays(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	j.mounts[0].writeText("result", "job")
+	j.expectPublished("result")
+	j.waitForRecalls()
+	runOnHost(j.workingDirectory, "mv result taken")
+	j.mounts[0].runScript(t, "test ! -e result")
+	runOnHost(j.workingDirectory, "mv taken result")
+	j.publish(Publication{IsFinal: true})
+	expectEqual(t, "the file", j.readPublished("result"), "job")
+}
+
+func TestResumeRestoresHardLinksAsOneFile(t *testing.T) {
+	for _, undoneScript := range []string{"echo undone >restart", "chmod 600 restart"} {
+		base := t.TempDir()
+		runOnHost(base, "mkdir archive; echo old >restart; ln restart archive/latest")
+		j := startLiveJob(t, base)
+		resume := j.saveResumePoint()
+		j.runAndWriteOutput(t, undoneScript, false)
+		resume()
+		j.runAndWriteOutput(t, "grep -q old restart && echo new >restart && grep -q new archive/latest", true)
+		expectEqual(t, "the other name after "+undoneScript, string(must(os.ReadFile(base+"/archive/latest"))), "new\n")
+	}
+}
+
+func TestDirectoryArrivesWhereTheJobRemovedAPublishedOne(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	j.mounts[0].runScript(t, "mkdir request; touch request/first")
+	j.publish(Publication{})
+	j.mounts[0].runScript(t, "rm -r request; test ! -e request")
+	runOnHost(j.workingDirectory, "mkdir next; touch next/second")
+	j.publish(Publication{})
+	runOnHost(j.workingDirectory, "mv -T next request")
+	expectEqual(t, "the new directory", j.mounts[1].runScript(t, "ls request"), "second")
 }

@@ -36,6 +36,7 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	addedContents, warnings := additions.addToTree(current)
 	finder := findChanges(current, manifest, changeOptions{restoredInputs: restoredInputs, isOmitted: current.isCurrentFollower})
 	finder.changes.Warnings = append(finder.changes.Warnings, warnings...)
+	finder.changes.Superseded = current.listSupersededVersions()
 	if additions.Publication != nil {
 		additions.Publication.selectEntries(current, finder)
 	} else {

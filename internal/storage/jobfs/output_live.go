@@ -74,6 +74,11 @@ func (t *tree) sumSupersededTails() map[string]uint64 {
 	return tailStarts
 }
 
+// listSupersededVersions returns transfer.Listing.Superseded.
+func (t *tree) listSupersededVersions() []*jobfspb.Entry {
+	return slices.DeleteFunc(slices.Clone(t.baseInputs), func(input *jobfspb.Entry) bool { return !input.IsSuperseded || input.ModificationTime == 0 })
+}
+
 // findPrivatePaths returns a function that selects the job paths that jobfspb.Entry.HasPrivateDotFiles keeps out of the output.
 func findPrivatePaths(uploads []*jobfspb.Entry) func(jobPath string) bool {
 	index := slices.IndexFunc(uploads, (*jobfspb.Entry).GetHasPrivateDotFiles)

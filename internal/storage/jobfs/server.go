@@ -86,6 +86,8 @@ type Server struct {
 	nextEvictionBytes int
 	// isPrivatePath is the result of findPrivatePaths, if the job has a live base.
 	isPrivatePath func(jobPath string) bool
+	// uploadedBaseInputs has the entries of the manifest that are in directories with a base.
+	uploadedBaseInputs []*jobfspb.Entry
 }
 
 // NewServer loads the directory in config.Image. ctx bounds only the loading.
@@ -162,7 +164,7 @@ func (s *Server) failLocked(err error) {
 	s.failure = fmt.Errorf("job directory: %w", err)
 	s.config.Logger.Warn("job directory server stopped", "error", err)
 	callback := s.config.OnFatal
-	if !errors.Is(err, blockmap.ErrTooManyChunks) {
+	if !errors.Is(err, blockmap.ErrTooManyChunks) && !errors.Is(err, ErrBaseChanged) {
 		callback = s.config.OnFailure
 	}
 	if errors.Is(err, ErrDisconnected) {

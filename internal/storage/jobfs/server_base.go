@@ -32,8 +32,10 @@ type baseResult struct {
 	// sequence orders the starts of examinations.
 	sequence uint64
 	// base is that of the inode at the start. A rename replaces it.
-	base   *baseState
-	isDone bool
+	base *baseState
+	// publication is publicationState.complete at the start.
+	publication uint64
+	isDone      bool
 	// isApplied is set once the tree has the result.
 	isApplied bool
 	// status is that of the inode itself. It and those of entries are nil if the base has none.
@@ -62,6 +64,13 @@ func convertBaseError(err error) error {
 	return err
 }
 
+func ignoreGuestError(err error) error {
+	if errors.As(err, new(guestError)) {
+		return nil
+	}
+	return err
+}
+
 // finishBaseTask ends one of the pending tasks of c.
 func (s *Server) finishBaseTask(c *call) {
 	if c.base.pendingCount--; c.base.pendingCount == 0 {
@@ -80,7 +89,7 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 		c.base.byQuery = map[baseQuery]*baseResult{}
 	}
 	s.lastBaseSequence++
-	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.base}, query.node.base.getPath(), query.node.base.file
+	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.base, publication: s.publication.complete}, query.node.base.getPath(), query.node.base.file
 	c.base.byQuery[query] = result
 	c.base.pendingCount++
 	go func() {
@@ -122,7 +131,11 @@ func (s *Server) updateBaseAttributes(c *call, node *inode) error {
 
 // updateBaseEntry brings the entry name of directory up to date, unless it is the job's own.
 func (s *Server) updateBaseEntry(c *call, directory *inode, name string) error {
-	if entry := directory.children.byName[name]; entry != nil && !entry.isBase {
+	if entry := directory.children.byName[name]; entry != nil && entry.child.mayBeRenamedByHost() {
+		if err := s.updateBaseAttributes(c, entry.child); err != nil || entry.child != nil {
+			return ignoreGuestError(err) // The job's own directory exists whatever the base says.
+		}
+	} else if entry != nil && !entry.isBase {
 		if err := s.checkPublishedEntry(c, entry); err != nil || entry.child != nil {
 			return err
 		}
@@ -152,6 +165,9 @@ func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
 	if err != nil || result.isApplied {
 		return err
 	}
+	if err := s.followHostRename(c, node, result); err != nil {
+		return err
+	}
 	switch isReference := node.children == nil && len(node.links) > 0 && node.getParent().base == nil; {
 	case node.canRepresent(result.status), isReference && !node.base.isOpen() && result.status != nil && dirformat.IsRegular(result.status.Mode):
 		s.tree.applyStatus(node, node.base.getPath(), result.status)
@@ -172,6 +188,13 @@ func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
 func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) error {
 	directory := query.node
 	if query.isListing {
+		for _, entry := range slices.Collect(directory.children.iterateAfter(0)) {
+			if entry.child != nil && entry.child.mayBeRenamedByHost() && !entry.child.isSameDirectory(result.entries[entry.name]) {
+				if err := ignoreGuestError(s.updateBaseAttributes(c, entry.child)); err != nil {
+					return err
+				}
+			}
+		}
 		if err := s.checkPublishedEntries(c, directory, result.entries); err != nil {
 			return err
 		}

@@ -61,7 +61,7 @@ func (s *Server) findHardLinks(c *call, node *inode) error {
 
 // searchBase returns the result of search below tops for c, or errDeferred.
 func (s *Server) searchBase(c *call, tops []*inode, search livebase.Search) ([]string, error) {
-	if result, isDone := c.base.searches[search]; isDone {
+	if result, isStarted := c.base.searches[search]; isStarted {
 		return result.truePaths, convertBaseError(result.err)
 	}
 	if c.base.searches == nil {
@@ -71,6 +71,7 @@ func (s *Server) searchBase(c *call, tops []*inode, search livebase.Search) ([]s
 	for _, top := range tops {
 		directories = append(directories, top.base.getPath())
 	}
+	c.base.searches[search] = searchResult{err: errDeferred}
 	c.base.pendingCount++
 	go func() {
 		truePaths, err := s.config.Base.FindPaths(s.ctx, search, directories)

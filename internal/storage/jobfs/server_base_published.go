@@ -48,12 +48,17 @@ func (s *Server) watchPublishedFiles() {
 	if !s.tree.hasLiveBase {
 		return
 	}
+	directories := map[*inode]*baseState{}
 	for _, node := range s.tree.inodes {
 		if !node.isPublishedVersion() && slices.ContainsFunc(node.links, func(entry *link) bool { return s.findPublishedSequence(entry) > 0 }) {
 			node.getSharing().publishedSequence = s.publication.complete
 			recallLeases(node, func(*session, heldLease) bool { return true })
+			for directory := node.getParent(); directory.base != nil && directories[directory] == nil; directory = directory.getParent() {
+				directories[directory] = directory.base
+			}
 		}
 	}
+	s.identifyDirectories(directories)
 }
 
 // isSupersededBy reports whether status, which is nil for a missing file, is someone else's change of the published entry l.
@@ -77,7 +82,7 @@ func (l *link) isSupersededBy(status *livebase.Status) bool {
 // checkPublishedEntries is checkPublishedEntry for the entries of directory that differ from listing.
 func (s *Server) checkPublishedEntries(c *call, directory *inode, listing map[string]*livebase.Status) error {
 	for _, entry := range slices.Collect(directory.children.iterateAfter(0)) {
-		if !entry.child.isPublishedVersion() || !entry.isSupersededBy(listing[entry.name]) {
+		if entry.child == nil || !entry.child.isPublishedVersion() || !entry.isSupersededBy(listing[entry.name]) {
 			continue
 		}
 		if err := s.checkPublishedEntry(c, entry); err != nil && (!errors.Is(err, errDeferred) || c.base.pendingCount == 0) {
@@ -90,10 +95,15 @@ func (s *Server) checkPublishedEntries(c *call, directory *inode, listing map[st
 	return nil
 }
 
-// checkPublishedEntry removes entry if it is published and superseded. A file that a rank has locked or open for writing stays.
+// mayBeSuperseded is false for a file that a rank has locked or open for writing.
+func (n *inode) mayBeSuperseded() bool {
+	return n.isPublishedVersion() && !n.closeState.isOpen && len(n.sharing.locks) == 0 && !n.sharing.isLogFile
+}
+
+// checkPublishedEntry removes entry if it is published and superseded.
 func (s *Server) checkPublishedEntry(c *call, entry *link) error {
 	node, directory := entry.child, entry.parent
-	if !node.isPublishedVersion() || node.closeState.isOpen || len(node.sharing.locks) > 0 || node.sharing.isLogFile {
+	if !node.mayBeSuperseded() {
 		return nil
 	}
 	query := baseQuery{node: directory, name: entry.name, publishedSequence: s.findPublishedSequence(entry)}
@@ -108,6 +118,9 @@ func (s *Server) checkPublishedEntry(c *call, entry *link) error {
 		} else if err != nil || !entry.isSupersededBy(result.entries[entry.name]) {
 			return nil //nolint:nilerr // The job's copy stays valid if the base cannot be examined.
 		}
+		if err := s.followHostRename(c, directory, result); err != nil {
+			return err
+		}
 	}
 	if c.base.pendingCount > 0 {
 		return errDeferred
@@ -120,19 +133,20 @@ func (s *Server) checkPublishedEntry(c *call, entry *link) error {
 	if err := prepareChange(c, directory, node); err != nil {
 		return err
 	}
-	s.tree.supersedeEntry(entry)
-	node.sharing.isSuperseded = node.isUnlinked()
-	s.retainReplacedInode(node)
+	s.supersedeEntry(entry)
 	return nil
 }
 
 // supersedeEntry removes entry together with its input and its whiteout, so that no later output changes the path.
-func (t *tree) supersedeEntry(entry *link) {
-	input := &jobfspb.Entry{Path: []byte(entry.getJobPath()), IsSuperseded: true}
-	if node := entry.child; node.hasOnlyAppends() {
+func (s *Server) supersedeEntry(entry *link) {
+	node := entry.child
+	input := &jobfspb.Entry{Path: []byte(entry.getJobPath()), IsSuperseded: true, ModificationTime: node.modificationTime}
+	if node.hasOnlyAppends() {
 		input.Size = node.size - node.live.GetAppendOffset()
 	}
-	t.addBaseInput(input)
-	t.removeWhiteout(entry.parent, entry.name)
-	t.removeBaseLink(entry)
+	s.tree.addBaseInput(input)
+	s.tree.removeWhiteout(entry.parent, entry.name)
+	s.tree.removeBaseLink(entry)
+	node.sharing.isSuperseded = node.isUnlinked()
+	s.retainReplacedInode(node)
 }

@@ -38,7 +38,7 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 			}
 		}
 	}
-	s.isPrivatePath = findPrivatePaths(manifest.Entries)
+	s.isPrivatePath, s.uploadedBaseInputs = findPrivatePaths(manifest.Entries), listEntriesInBases(manifest.Entries)
 	if top := s.tree.inodes[rootInode].base; top != nil {
 		if err := s.config.Base.HoldDirectory(ctx, top.getPath()); err != nil {
 			return fmt.Errorf("open the working directory %s: %w", top.getPath(), err)
@@ -128,12 +128,13 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *inode, change *jo
 	}
 	original := &livebase.Status{Mode: input.Mode, GroupID: input.GetGroupId(), Size: input.Size, ModificationTime: input.ModificationTime, ChangeTime: input.ModificationTime, SymlinkTarget: input.SymlinkTarget}
 	existing := parent.children.byName[name]
-	if existing != nil && ((existing.child.mode^input.Mode)&unix.S_IFMT != 0 || !bytes.Equal(existing.child.symlinkTarget, input.SymlinkTarget)) {
+	linked := s.tree.baseHardLinks[input.HardLinkKey]
+	if existing != nil && (linked != nil && linked != existing.child || (existing.child.mode^input.Mode)&unix.S_IFMT != 0 || !bytes.Equal(existing.child.symlinkTarget, input.SymlinkTarget)) {
 		s.dropBaseLink(existing)
 		existing = nil
 	}
 	if existing == nil {
-		existing = s.tree.addBaseLink(parent, name, original)
+		existing = s.tree.addBaseLinkTo(linked, parent, name, original)
 	}
 	node := existing.child
 	if node.children != nil {
@@ -141,7 +142,7 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *inode, change *jo
 		s.tree.importDirectory(node)
 		return nil
 	}
-	if file.File != nil {
+	if file.File != nil && node.base != nil {
 		wait := s.storage.fillSlot(node.slot, func(ctx context.Context, write func([]byte, uint64) error) error {
 			return errors.Join(copyHostFile(ctx, file.File, input.Size, write))
 		})
@@ -151,6 +152,8 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *inode, change *jo
 	}
 	if node.base != nil {
 		s.tree.applyStatus(node, truePath, original)
+		s.tree.setHardLinkKey(node, input.HardLinkKey)
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.UnseenLinks = input.UnseenLinks })
 		s.tree.importFile(node)
 	}
 	if change.IsAppended {

@@ -39,6 +39,8 @@ type baseState struct {
 	changeTime int64
 	// file is set while a rank has the inode open, so that the host cannot take it away.
 	file *os.File
+	// seenPublication is publicationState.complete at the start of the newest examination that found a directory at its path.
+	seenPublication uint64
 	// waiters are executed again when the opening or copying that isBusy announces has ended.
 	isBusy  bool
 	waiters []*call
@@ -248,6 +250,7 @@ func (t *tree) importLink(entry *link, version *jobfspb.Entry) {
 	input := proto.CloneOf(version)
 	input.Path, input.FirstChangeTime = []byte(path.Join(entry.parent.getJobPath(), entry.name)), time.Now().UnixNano()
 	input.SourceSymlinkTarget, input.WasRead = input.SymlinkTarget, entry.child.live.GetWasRead()
+	input.HardLinkKey, input.UnseenLinks = entry.child.live.GetHardLinkKey(), entry.child.live.GetUnseenLinks()
 	if !dirformat.IsRegular(input.Mode) {
 		input.Size = 0
 	}
@@ -341,7 +344,11 @@ func (t *tree) findDirectory(jobPath string) *inode {
 
 // addBaseLink adds what the base has at name. It changes no time.
 func (t *tree) addBaseLink(directory *inode, name string, status *livebase.Status) *link {
-	node := cmp.Or(t.baseHardLinks[computeHardLinkKey(status)], t.takeLostDirectory(status))
+	return t.addBaseLinkTo(cmp.Or(t.baseHardLinks[computeHardLinkKey(status)], t.takeLostDirectory(status)), directory, name, status)
+}
+
+// addBaseLinkTo is addBaseLink for node, or for a new inode if that is nil.
+func (t *tree) addBaseLinkTo(node, directory *inode, name string, status *livebase.Status) *link {
 	if node == nil {
 		node = t.createInode(status.Mode, status.SymlinkTarget, 0)
 		node.base = &baseState{}

@@ -104,7 +104,10 @@ func (l *link) buildWhiteout() *jobfspb.Whiteout {
 				children = append(children, child)
 			}
 		}
-		if whiteout.Children = joinWhiteoutLists(sortWhiteouts(node.children.whiteouts), children); node.live.GetSavedTimes() != nil {
+		// An output writes into the directory that the base already has, so a later one is someone else's.
+		if whiteout.Children = joinWhiteoutLists(sortWhiteouts(node.children.whiteouts), children); node.isCreatedDirectory() && node.base.getReference().GetInode() != 0 {
+			whiteout.Fingerprints = []uint64{computeVersionFingerprint(node.describeVersion())}
+		} else if node.live.GetSavedTimes() != nil {
 			whiteout.Fingerprints = []uint64{anyDirectoryFingerprint}
 		}
 	}

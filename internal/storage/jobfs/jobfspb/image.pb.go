@@ -1458,10 +1458,14 @@ type Entry struct {
 	BaseFileSystem string `protobuf:"bytes,87,opt,name=base_file_system,json=baseFileSystem,proto3" json:"base_file_system,omitempty"`
 	// For an input that comes from a live base: LiveState.was_read.
 	WasRead bool `protobuf:"varint,88,opt,name=was_read,json=wasRead,proto3" json:"was_read,omitempty"`
-	// Only in Tree.base_inputs: someone else has changed the job's published file, so the path has no input any more. size is the number of bytes that the job had appended.
+	// Only in Tree.base_inputs: someone else has changed the job's published file, so the path has no input any more. size is the number of bytes that the job had appended,
+	// and modification_time that of its version.
 	IsSuperseded bool `protobuf:"varint,110,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// With append_offset: the number of bytes that the job has appended to the superseded versions of the path.
-	TailStart     uint64 `protobuf:"varint,111,opt,name=tail_start,json=tailStart,proto3" json:"tail_start,omitempty"`
+	TailStart uint64 `protobuf:"varint,111,opt,name=tail_start,json=tailStart,proto3" json:"tail_start,omitempty"`
+	// For an input that comes from a live base: the fields of its LiveState, with which a resume joins its hard links again.
+	HardLinkKey   uint64       `protobuf:"fixed64,112,opt,name=hard_link_key,json=hardLinkKey,proto3" json:"hard_link_key,omitempty"`
+	UnseenLinks   *UnseenLinks `protobuf:"bytes,113,opt,name=unseen_links,json=unseenLinks,proto3" json:"unseen_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1725,6 +1729,20 @@ func (x *Entry) GetTailStart() uint64 {
 		return x.TailStart
 	}
 	return 0
+}
+
+func (x *Entry) GetHardLinkKey() uint64 {
+	if x != nil {
+		return x.HardLinkKey
+	}
+	return 0
+}
+
+func (x *Entry) GetUnseenLinks() *UnseenLinks {
+	if x != nil {
+		return x.UnseenLinks
+	}
+	return nil
 }
 
 // InputManifest describes the input directory. It never changes after the import.
@@ -2138,7 +2156,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vis_appended\x18\x05 \x01(\bR\n" +
 	"isAppended\x12#\n" +
-	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\x82\n" +
+	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\xe2\n" +
 	"\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
@@ -2177,7 +2195,9 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\bwas_read\x18X \x01(\bR\awasRead\x12#\n" +
 	"\ris_superseded\x18n \x01(\bR\fisSuperseded\x12\x1d\n" +
 	"\n" +
-	"tail_start\x18o \x01(\x04R\ttailStartB\v\n" +
+	"tail_start\x18o \x01(\x04R\ttailStart\x12\"\n" +
+	"\rhard_link_key\x18p \x01(\x06R\vhardLinkKey\x12:\n" +
+	"\funseen_links\x18q \x01(\v2\x17.gang.jobfs.UnseenLinksR\vunseenLinksB\v\n" +
 	"\t_group_idB\x10\n" +
 	"\x0e_append_offset\"\x9d\x02\n" +
 	"\rInputManifest\x12\x0e\n" +
@@ -2265,16 +2285,17 @@ var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	3,  // 20: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
 	17, // 21: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
 	17, // 22: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	17, // 23: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	17, // 24: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	19, // 25: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	3,  // 26: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
-	11, // 27: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	6,  // 23: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	17, // 24: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	17, // 25: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	19, // 26: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	3,  // 27: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	11, // 28: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }

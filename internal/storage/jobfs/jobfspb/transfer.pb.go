@@ -39,6 +39,7 @@ type Record struct {
 	//	*Record_EndOfStream
 	//	*Record_NewerVersion
 	//	*Record_Note
+	//	*Record_Superseded
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// With end_of_file, in an input stream: Entry.content_digest.
 	ContentDigest []byte `protobuf:"bytes,10,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
@@ -182,6 +183,15 @@ func (x *Record) GetNote() string {
 	return ""
 }
 
+func (x *Record) GetSuperseded() *Entry {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Superseded); ok {
+			return x.Superseded
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetContentDigest() []byte {
 	if x != nil {
 		return x.ContentDigest
@@ -242,6 +252,11 @@ type Record_Note struct {
 	Note string `protobuf:"bytes,30,opt,name=note,proto3,oneof"`
 }
 
+type Record_Superseded struct {
+	// The job path and modification time of an earlier output that the job no longer lists, and that must not be removed.
+	Superseded *Entry `protobuf:"bytes,50,opt,name=superseded,proto3,oneof"`
+}
+
 func (*Record_Header_) isRecord_Kind() {}
 
 func (*Record_Entry) isRecord_Kind() {}
@@ -263,6 +278,8 @@ func (*Record_EndOfStream) isRecord_Kind() {}
 func (*Record_NewerVersion) isRecord_Kind() {}
 
 func (*Record_Note) isRecord_Kind() {}
+
+func (*Record_Superseded) isRecord_Kind() {}
 
 // OutputRecord is what an output directory stores of the transfers of a job that may continue, so that a
 // later transfer can undo them. It is written before the changes that it describes.
@@ -580,7 +597,7 @@ var File_internal_storage_jobfs_jobfspb_transfer_proto protoreflect.FileDescript
 const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"-internal/storage/jobfs/jobfspb/transfer.proto\x12\n" +
-	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xea\x06\n" +
+	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\x9f\a\n" +
 	"\x06Record\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.gang.jobfs.Record.HeaderH\x00R\x06header\x12)\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.gang.jobfs.EntryH\x00R\x05entry\x12-\n" +
@@ -593,7 +610,10 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\vend_of_file\x18\b \x01(\bH\x00R\tendOfFile\x12$\n" +
 	"\rend_of_stream\x18\t \x01(\bH\x00R\vendOfStream\x128\n" +
 	"\rnewer_version\x18\v \x01(\v2\x11.gang.jobfs.EntryH\x00R\fnewerVersion\x12\x14\n" +
-	"\x04note\x18\x1e \x01(\tH\x00R\x04note\x12%\n" +
+	"\x04note\x18\x1e \x01(\tH\x00R\x04note\x123\n" +
+	"\n" +
+	"superseded\x182 \x01(\v2\x11.gang.jobfs.EntryH\x00R\n" +
+	"superseded\x12%\n" +
 	"\x0econtent_digest\x18\n" +
 	" \x01(\fR\rcontentDigest\x1a\xcb\x01\n" +
 	"\x06Header\x12%\n" +
@@ -652,18 +672,19 @@ var file_internal_storage_jobfs_jobfspb_transfer_proto_depIdxs = []int32{
 	5,  // 2: gang.jobfs.Record.removal:type_name -> gang.jobfs.Entry
 	3,  // 3: gang.jobfs.Record.update:type_name -> gang.jobfs.Record.Update
 	5,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
-	5,  // 5: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
-	4,  // 6: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
-	3,  // 7: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
-	5,  // 8: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
-	4,  // 9: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
-	5,  // 10: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
-	5,  // 11: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
+	5,  // 6: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
+	4,  // 7: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
+	3,  // 8: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
+	5,  // 9: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
+	4,  // 10: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
+	5,  // 11: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
+	5,  // 12: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_transfer_proto_init() }
@@ -684,6 +705,7 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_init() {
 		(*Record_EndOfStream)(nil),
 		(*Record_NewerVersion)(nil),
 		(*Record_Note)(nil),
+		(*Record_Superseded)(nil),
 	}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3].OneofWrappers = []any{}

@@ -33,10 +33,10 @@ type listing struct {
 
 // listingCache keeps a job that overwrites many files with hard links from listing the same directories for each.
 type listingCache struct {
-	mu         sync.Mutex
-	byPath     map[string]*listing
-	entryCount int
-	expiry     time.Time
+	mu                sync.Mutex
+	byPath            map[string]*listing
+	entryCount        int
+	startTime, expiry time.Time
 }
 
 // Search describes a regular file or a directory with LinkCount paths. TruePath is or was one of them.
@@ -54,6 +54,7 @@ func (r *Reader) FindPaths(ctx context.Context, search Search, tops []string) ([
 		maxEntryCount = maxEntryCountForDirectory
 	}
 	var starts []string
+	requestTime := time.Now()
 	for directory := path.Dir(truePath); directory != "/"; directory = path.Dir(directory) {
 		if slices.ContainsFunc(tops, func(top string) bool { return pathname.IsWithin(directory, top) }) {
 			starts = append(starts, directory)
@@ -63,8 +64,8 @@ func (r *Reader) FindPaths(ctx context.Context, search Search, tops []string) ([
 		cache := &r.listings
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
-		if now := time.Now(); search.IsDirectory || now.After(cache.expiry) || cache.entryCount >= 2*maxSearchedEntryCount {
-			cache.byPath, cache.entryCount, cache.expiry = map[string]*listing{}, 0, now
+		if now := time.Now(); search.IsDirectory && cache.startTime.Before(requestTime) || now.After(cache.expiry) || cache.entryCount >= 2*maxSearchedEntryCount {
+			cache.byPath, cache.entryCount, cache.startTime, cache.expiry = map[string]*listing{}, 0, now, now
 		}
 		device, entryCount, isVisited := r.getListing(path.Dir(truePath)).device, 0, map[string]bool{}
 		for _, start := range slices.Concat(starts, tops) {

@@ -377,6 +377,9 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 		if existing, err = a.root.Lstat(localPath); err != nil {
 			return err
 		}
+		if entry.IsInputDirectory && !entry.IsRestoredInput && a.isInLiveBase(localPath) {
+			a.appendWarning(fmt.Sprintf("created %q again for the job's files, because someone else has renamed or removed that directory", localPath))
+		}
 		a.setGroup(localPath, entry)
 		if err := a.root.Chmod(localPath, a.getDirectoryMode(entry, existing)|ownerPermissions); err != nil {
 			return err

@@ -49,7 +49,17 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 	for _, input := range a.changes.Removals {
 		isRemoved[string(input.Path)] = true
 	}
+	supersededTimes := map[string][]int64{}
+	for _, entry := range a.changes.Superseded {
+		supersededTimes[string(entry.GetPath())] = append(supersededTimes[string(entry.GetPath())], entry.GetModificationTime())
+	}
 	removals := slices.DeleteFunc(a.findObsoleteRootOutput(modes), func(obsolete removal) bool {
+		// The user has moved a published file away and back.
+		if times := supersededTimes[getJobPath(obsolete.localPath)]; len(times) > 0 {
+			if info := a.statWithoutLinks(obsolete.localPath); info != nil && slices.ContainsFunc(times, func(instant int64) bool { return hasModificationTime(info, instant) }) {
+				return true
+			}
+		}
 		// A job that resumed from an earlier checkpoint need not change the input again.
 		mustStay := obsolete.hasReplacedInput && !isRemoved[obsolete.localPath]
 		if mustStay {

@@ -54,6 +54,8 @@ type Listing struct {
 	IsOrdered, DefersRemovals bool
 	// Notes are warnings that leave the output complete.
 	Notes []string
+	// Superseded has the entries of jobfspb.Record_Superseded.
+	Superseded []*jobfspb.Entry
 }
 
 // ListFiles returns the entries whose contents follow the listing, in order.
@@ -125,6 +127,9 @@ func (l *Listing) encode() []*jobfspb.Record {
 	}
 	for _, warning := range l.Warnings {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Warning{Warning: warning}})
+	}
+	for _, entry := range l.Superseded {
+		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Superseded{Superseded: entry}})
 	}
 	for _, note := range l.Notes {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Note{Note: note}})
@@ -199,6 +204,9 @@ func (l *Listing) addRecord(record *jobfspb.Record) error {
 	switch kind := record.Kind.(type) {
 	case *jobfspb.Record_Warning:
 		l.Warnings = append(l.Warnings, kind.Warning)
+		return nil
+	case *jobfspb.Record_Superseded:
+		l.Superseded = append(l.Superseded, kind.Superseded)
 		return nil
 	case *jobfspb.Record_Note:
 		l.Notes = append(l.Notes, kind.Note)

@@ -1,0 +1,204 @@
+package jobfs
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+)
+
+// When the host renames a directory in which the job has changed something, the server moves it to the new path together with those changes
+// and their inputs. It does so at the first examination that misses the directory. See journal/live-base.md.
+
+// listEntriesInBases returns those of a manifest's entries whose directory has a base.
+func listEntriesInBases(entries []*jobfspb.Entry) (selected []*jobfspb.Entry) {
+	hasBase := map[string]bool{}
+	for _, entry := range entries {
+		if hasBase[path.Dir(string(entry.Path))] {
+			selected = append(selected, entry)
+		}
+		if len(entry.BasePath) > 0 {
+			hasBase[string(entry.Path)] = true
+		}
+	}
+	return selected
+}
+
+// mayBeRenamedByHost reports whether n is a directory of the job's state below a root, which the server has seen in the base.
+// Without a birth time, a new directory with its inode number would pass for it.
+func (n *inode) mayBeRenamedByHost() bool {
+	return n.children != nil && n.base != nil && n.base.reference.BirthTime != 0 && len(n.links) > 0 && !n.links[0].isBase && n.getParent().base != nil
+}
+
+// isSameDirectory reports whether status, which may be nil, is that of the directory that n was last seen as.
+func (n *inode) isSameDirectory(status *livebase.Status) bool {
+	return status != nil && isSameBaseFile(n.base.reference, status)
+}
+
+// identifyDirectories examines directories into which a publication has written, so that the server recognizes them after a rename.
+func (s *Server) identifyDirectories(directories map[*inode]*baseState) {
+	publication := s.publication.complete
+	for node, base := range directories {
+		truePath := base.getPath()
+		go func() {
+			_ = s.config.Base.Revalidate(s.ctx, truePath) // Without it, the directory is identified at its next use.
+			statuses, err := s.config.Base.Stat(s.ctx, truePath)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if err != nil || node.base != base || !node.canRepresent(statuses[0]) {
+				return
+			}
+			if base.reference.Inode == 0 {
+				base.reference, node.record = &jobfspb.BaseReference{Path: base.reference.Path, Inode: statuses[0].Inode, BirthTime: statuses[0].BirthTime}, nil
+			}
+			if node.isSameDirectory(statuses[0]) {
+				base.seenPublication = max(base.seenPublication, publication)
+			}
+		}()
+	}
+}
+
+// followHostRename returns nil if node stays at its path. Otherwise c is deferred, or must resolve its path again. result is an examination of node.
+func (s *Server) followHostRename(c *call, node *inode, result *baseResult) error {
+	if !node.mayBeRenamedByHost() {
+		return nil
+	}
+	base := node.base
+	if node.isSameDirectory(result.status) {
+		base.seenPublication = max(base.seenPublication, result.publication)
+		return nil
+	}
+	// The host may have renamed an ancestor.
+	if err := s.updateBaseAttributes(c, node.getParent()); err != nil {
+		return err
+	}
+	parent, name, err := s.findRenamedDirectory(c, node)
+	if err != nil {
+		return err
+	}
+	if parent == nil {
+		// The directory was removed, so the job's stands for the next one at its path.
+		base.reference, node.record = &jobfspb.BaseReference{Path: base.reference.Path}, nil
+		return nil
+	}
+	if target := parent.children.byName[name]; target != nil && !target.isBase || node.contains(parent) {
+		return fmt.Errorf("%w: %s was renamed to %s while the job ran, and the job has changed files under both paths", ErrBaseChanged, base.getPath(), path.Join(parent.base.getPath(), name))
+	}
+	if c.base.pendingCount > 0 {
+		return errDeferred
+	}
+	published := s.listPublishedEntriesIn(node)
+	changed := node.appendDirectories([]*inode{node.getParent(), parent, &s.namespace})
+	for _, entry := range published {
+		changed = append(changed, entry.child)
+	}
+	if err := prepareChange(c, changed...); err != nil {
+		return err
+	}
+	// The marks of these files are for the old path, so a transfer would take them for someone else's.
+	for _, entry := range published {
+		s.supersedeEntry(entry)
+	}
+	if target := parent.children.byName[name]; target != nil {
+		s.dropBaseLink(target)
+	}
+	s.moveDirectory(node, parent, name)
+	s.recordNewName(parent, []byte(name))
+	s.announceBaseRename(node)
+	if request := c.request; c.node != nil && node.contains(c.node) && (request.GetLookup() != nil || changesNames(request)) {
+		return guestError(unix.ESTALE) // The client may have cached the old name.
+	}
+	_, err = s.examineBase(c, baseQuery{node: node})
+	return err
+}
+
+// findRenamedDirectory returns the parent and the name that the live bases now have for node, or nil. It does not look for a
+// directory that leads to the home directory or to the working directory, which keep their paths, nor for a private one.
+func (s *Server) findRenamedDirectory(c *call, node *inode) (parent *inode, name string, err error) {
+	jobPath, reference, tops := node.getJobPath(), node.base.reference, s.tree.listBaseTops()
+	if s.isPrivatePath(jobPath) || slices.ContainsFunc(s.uploadedBaseInputs, func(input *jobfspb.Entry) bool {
+		return isAtOrBelow(string(input.Path), jobPath) && (input.HasPrivateDotFiles || dirformat.IsDirectory(input.Mode) && len(input.BasePath) == 0)
+	}) {
+		return nil, "", nil
+	}
+	truePaths, err := s.searchBase(c, tops, livebase.Search{TruePath: string(reference.Path), Inode: reference.Inode, LinkCount: 1, IsDirectory: true})
+	if err != nil || len(truePaths) == 0 || truePaths[0] == node.base.getPath() {
+		return nil, "", err
+	}
+	parent, _, err = s.lookUpTruePath(c, tops, path.Dir(truePaths[0]))
+	if name = path.Base(truePaths[0]); err != nil || parent == nil || parent.children == nil || parent.base == nil || s.isPrivatePath(path.Join(parent.getJobPath(), name)) {
+		return nil, "", err
+	}
+	result, err := s.examineBase(c, baseQuery{node: parent, name: name, bypassesCache: true})
+	if err != nil || !node.isSameDirectory(result.entries[name]) {
+		return nil, "", err
+	}
+	return parent, name, nil
+}
+
+// listPublishedEntriesIn returns the files at any depth in directory that were published before the host renamed it.
+func (s *Server) listPublishedEntriesIn(directory *inode) (entries []*link) {
+	for _, inner := range directory.appendDirectories(nil) {
+		for entry := range inner.children.iterateAfter(0) {
+			if node := entry.child; node.mayBeSuperseded() && node.sharing.recallCount == 0 && len(node.links) == 1 && (!entry.isInput || node.version > 0) {
+				if sequence := s.findPublishedSequence(entry); sequence > 0 && sequence <= directory.base.seenPublication {
+					entries = append(entries, entry)
+				}
+			}
+		}
+	}
+	return entries
+}
+
+// moveDirectory gives node another path as if the job had always found it there. parent has no entry called name.
+func (s *Server) moveDirectory(node, parent *inode, name string) {
+	t, previous := s.tree, node.links[0]
+	oldJobPath, oldTruePath, newTruePath := node.getJobPath(), node.base.getPath(), path.Join(parent.base.getPath(), name)
+	if whiteout := previous.parent.children.whiteouts[previous.name]; whiteout != nil {
+		t.removeWhiteout(previous.parent, previous.name)
+		t.addWhiteout(parent, &jobfspb.Whiteout{Name: []byte(name), Fingerprints: whiteout.Fingerprints, Children: whiteout.Children})
+	}
+	t.removeBaseLink(previous)
+	t.importDirectory(parent)
+	parent.children.lastCookie++
+	t.insertLink(&link{parent: parent, child: node, name: name, cookie: parent.children.lastCookie, isInput: previous.isInput})
+	parent.record = nil
+
+	oldPaths := map[string]bool{}
+	for _, input := range slices.Concat(s.uploadedBaseInputs, t.baseInputs) {
+		if inputPath := string(input.Path); isAtOrBelow(inputPath, oldJobPath) {
+			moved := proto.CloneOf(input)
+			moved.Path, moved.BasePath, oldPaths[inputPath] = []byte(node.getJobPath()+strings.TrimPrefix(inputPath, oldJobPath)), nil, true
+			t.addBaseInput(moved)
+		}
+	}
+	for _, oldPath := range slices.Sorted(maps.Keys(oldPaths)) {
+		t.addBaseInput(&jobfspb.Entry{Path: []byte(oldPath), IsSuperseded: true})
+	}
+
+	moveReference := func(reference *jobfspb.BaseReference) *jobfspb.BaseReference {
+		moved := proto.CloneOf(reference)
+		if isAtOrBelow(string(moved.Path), oldTruePath) {
+			moved.Path = []byte(newTruePath + strings.TrimPrefix(string(moved.Path), oldTruePath))
+		}
+		return moved
+	}
+	for _, directory := range node.appendDirectories(nil) {
+		if directory.record = nil; directory.base != nil {
+			directory.base = &baseState{reference: moveReference(directory.base.reference)}
+		}
+		for entry := range directory.children.iterateAfter(0) {
+			if file := entry.child; file.children == nil && file.base != nil {
+				file.base.reference, file.record = moveReference(file.base.reference), nil
+			}
+		}
+	}
+}
