@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -34,6 +35,8 @@ type memoryRun struct {
 	saved                                   []*testcluster.Checkpoint
 	moves, firstEvents                      []testcluster.Event
 	crashTimes                              []time.Time
+	// agentTimes has one entry before each measured checkpoint, and one after the last.
+	agentTimes []agentTimes
 	// steadyStates has one entry for the start, and one for the end of each phase.
 	steadyStates []steadyState
 }
@@ -142,14 +145,14 @@ func (r *memoryRun) runCheckpoints(ctx context.Context) (err error) {
 		return err
 	}
 	r.checkpoints, err = r.runTrials(ctx, r.checkpointCount, nil, func() error {
-		if err := r.takeCheckpoint(ctx); err != nil {
+		if err := errors.Join(r.recordAgentTimes(ctx), r.takeCheckpoint(ctx)); err != nil {
 			return err
 		}
 		status, err := r.cluster.GetStatus(ctx, jobName)
 		r.saved = append(r.saved, status.Checkpoint)
 		return err
 	})
-	return err
+	return errors.Join(err, r.recordAgentTimes(ctx))
 }
 
 // runMigrations moves rank 0 to the free host and back, with a checkpoint before each move.
@@ -220,6 +223,7 @@ func (r *memoryRun) printCheckpoints(steps timeline) {
 	r.printFigure("of it slower rewriting", "ms", lost.rewrites, "")
 	r.printFigure("stored / changed bytes", "", storedRatios, "changed %.1f MiB", r.getDirtyBytes()/mebibyte)
 	r.printFigure("replication", "MB/s", rates, "roofline %.0f", r.getReplicationRoofline()/1e6)
+	r.printAgentTimes()
 }
 
 // getReplicationRoofline returns the rate of the link or of the disk, which the hosts of a local cluster share.
