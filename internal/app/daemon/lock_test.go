@@ -25,7 +25,7 @@ func runBlockedNode(t *testing.T, directory string) {
 	}
 	defer lock.Close()
 	mountPath := filepath.Join(directory, "job")
-	device, err := fusedev.Mount(mountPath, func(fusedev.Request, []byte) { fmt.Println("blocked") })
+	device, err := fusedev.Mount(mountPath, func(fusedev.Request, []byte) { fmt.Println("blocked") }, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -123,6 +123,9 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 	}
 	mountConfig := jobfs.MountConfig{Rank: r.index, Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), Restoring: isRestored}
 	mountConfig.ReportsMappings, mountConfig.Guest = r.hasOtherVMs(), mountGuest{r}
+	if members := r.listSlotMembers(); len(members) == 1 { // Otherwise one rank would serve the others.
+		mountConfig.CallerCPUs = members[0].slot
+	}
 	if r.mount, err = r.group.files.Mount(ctx, mountConfig); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -22,9 +23,11 @@ const (
 	minAgentProcessorCount = 4
 )
 
-// agentThreads keeps the threads of this process off the CPUs of running ranks.
+// agentThreads keeps the threads of this process off the CPUs of running ranks, except for service threads.
 type agentThreads struct {
 	zones *Zones
+	// serviceTime is the sum of Slot.AddServiceTime, in nanoseconds.
+	serviceTime atomic.Int64
 
 	mu         sync.Mutex
 	isConfined bool

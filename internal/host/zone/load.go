@@ -118,8 +118,9 @@ func (m *loadMonitor) update() {
 
 func (z *Zones) readLoad() loadReading {
 	reading := loadReading{hostReading: z.readHost(), slots: map[*Slot]time.Duration{}, lentCPUs: z.agent.takeLentCPUs()}
+	reading.agent -= time.Duration(z.agent.serviceTime.Load())
 	for _, slot := range z.listSlots() {
-		reading.slots[slot] = slot.group.getCPUTime()
+		reading.slots[slot] = slot.GetCPUTime()
 	}
 	return reading
 }
@@ -146,6 +147,9 @@ func (m *loadMonitor) addReadingLocked(current loadReading) {
 		if m.noiseByCPU[cpu] >= minCoreNoise {
 			m.noisyTimes[cpu] = current.time
 		}
+	}
+	for slot := range current.slots {
+		slot.updateNoisiness(m.recentNoise)
 	}
 	var meanNoise float64
 	for _, cpu := range layout.reserved {
@@ -182,7 +186,7 @@ func measureNoise(previous, current loadReading, layout *cpuLayout, cpus []int) 
 	// The last CPU time of a slot released since the previous reading is not noise either.
 	for slot, used := range previous.slots {
 		if _, exists := current.slots[slot]; !exists {
-			subtract(slot.group.getCPUTime()-used, layout.listSlotCPUs(slot.indexes))
+			subtract(slot.GetCPUTime()-used, layout.listSlotCPUs(slot.indexes))
 		}
 	}
 	agentTime, commodityTime := current.agent-previous.agent, current.commodity-previous.commodity

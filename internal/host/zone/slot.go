@@ -22,6 +22,8 @@ type Slot struct {
 	memoryBytes uint64
 	group       processGroup
 	isLent      atomic.Bool
+	isNoisy     atomic.Bool
+	serviceTime atomic.Int64 // in nanoseconds
 	releaseOnce sync.Once
 	// memoryNodes is where localizeMemory has last moved the slot's memory.
 	memoryNodes string

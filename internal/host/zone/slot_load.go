@@ -15,8 +15,10 @@ const (
 	locationInterval      = 20 * time.Millisecond
 )
 
-// GetCPUTime returns the CPU time of the slot's processes, including those that have exited.
-func (s *Slot) GetCPUTime() time.Duration { return s.group.getCPUTime() }
+// GetCPUTime returns the CPU time of the slot's processes, including those that have exited, and of its service threads.
+func (s *Slot) GetCPUTime() time.Duration {
+	return s.group.getCPUTime() + time.Duration(s.serviceTime.Load())
+}
 
 // GetForeignTime returns the time that the slot's CPUs have spent on other work, including the agent and batch
 // jobs. It can decrease by the rounding error of /proc/stat.

@@ -85,7 +85,7 @@ func discardWrites(request fusedev.Request, message []byte) {
 // BenchmarkDiscardedWrite is the roofline of a write: the cost of the FUSE request alone.
 func BenchmarkDiscardedWrite(b *testing.B) {
 	directory := b.TempDir()
-	device, err := fusedev.Mount(directory, discardWrites)
+	device, err := fusedev.Mount(directory, discardWrites, nil)
 	if err != nil {
 		b.Skip(err)
 	}

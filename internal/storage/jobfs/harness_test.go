@@ -312,6 +312,9 @@ func (j *testJob) mount(host, rank int) testMount {
 
 func (j *testJob) mountWithConfig(host int, config MountConfig) testMount {
 	config.Path = must(os.MkdirTemp(j.directory, "mount"))
+	if config.CallerCPUs == nil && config.Rank%2 == 0 { // The other ranks poll.
+		config.CallerCPUs = &testCPUs{}
+	}
 	j.mu.Lock()
 	if j.clients == nil {
 		j.clients = map[int]*Client{}

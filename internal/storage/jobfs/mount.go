@@ -37,6 +37,8 @@ type MountConfig struct {
 	ReportsMappings bool
 	// Guest, if set, runs the mount's processes.
 	Guest Guest
+	// CallerCPUs, if set, are those of the mount's processes.
+	CallerCPUs fusedev.CallerCPUs
 }
 
 // Guest does to the processes of a mount what FUSE cannot. Each Correct method calls reply, which answers the request
@@ -127,7 +129,7 @@ func (m *Mount) start(ctx context.Context) error {
 	}
 	m.recordLockedInodes(response.LockedInodes...)
 	m.tracksCloses = response.TracksCloses
-	if m.device, err = fusedev.Mount(m.config.Path, m.handleRequest); err != nil {
+	if m.device, err = fusedev.Mount(m.config.Path, m.handleRequest, m.config.CallerCPUs); err != nil {
 		return err
 	}
 	m.connection.setMount(m.id, m)

@@ -174,6 +174,7 @@ func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 	m.mu.Lock()
 	delete(m.handles, input.Fh)
 	file := m.openFiles[request.NodeId]
+	wasMapped := file != nil && (file.isMapped || file.registered != nil)
 	isLast := file == nil || file.handleCount == 1
 	if !isLast {
 		file.handleCount--
@@ -189,7 +190,7 @@ func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 	remote := m.newRequest(request)
 	remote.Operation, remote.ReleasesWriter = &jobfspb.Request_Release{Release: input.Fh}, isWritable
 	m.connection.send(remote, nil, nil)
-	if m.hasLocks.Load() || m.hasMappings.Load() { // Other ranks may depend on the end of these.
+	if m.hasLocks.Load() || wasMapped { // Other ranks may depend on the end of these.
 		m.connection.queue.WakeSender()
 	}
 	request.ReplyStatus(0)

@@ -31,26 +31,38 @@ type burstState struct {
 
 	// Only Serve uses the remaining fields. lastReplyTime is when it last answered a small request at once.
 	lastReplyTime, contendedUntil time.Time
+	lastWakeTime, unboundUntil    time.Time
 }
 
-// handleBurst handles the queued requests. If they followed the previous reply within busyPollTimeout,
-// it keeps polling for as long as further ones do, because waking this thread takes most of the time
+// handleBurst handles the queued requests, and the rest of a burst on the callers' CPUs. Where it may not use those, it polls for as
+// long as each request follows the previous reply within busyPollTimeout. Waking this thread takes most of the time
 // of a small call. See journal/job-directory-speed.md.
 func (d *Device) handleBurst(epoll int) error {
 	isBurst := time.Since(d.burst.lastReplyTime) < busyPollTimeout && time.Now().After(d.burst.contendedUntil)
 	if err := d.handleQueuedAndRecordReply(); err != nil {
 		return err
 	}
+	if d.prefersCallerCPUs() {
+		return d.withdrawFromPoller(epoll, d.handleOnCallerCPUs)
+	}
 	if !isBurst || d.burst.lastReplyTime.IsZero() || !isAnyDevicePolling.CompareAndSwap(false, true) {
 		return nil
 	}
 	defer isAnyDevicePolling.Store(false)
-	// Otherwise each request would still wake the thread of the runtime's poller.
-	err := unix.EpollCtl(epoll, unix.EPOLL_CTL_DEL, d.descriptor, nil)
-	for err == nil && time.Since(d.burst.lastReplyTime) < busyPollTimeout && d.burst.yieldCPU() {
-		err = d.handleQueuedAndRecordReply()
+	return d.withdrawFromPoller(epoll, func() (err error) {
+		for err == nil && time.Since(d.burst.lastReplyTime) < busyPollTimeout && d.burst.yieldCPU() {
+			err = d.handleQueuedAndRecordReply()
+		}
+		return err
+	})
+}
+
+// withdrawFromPoller runs serve, during which requests do not wake the thread of the runtime's poller.
+func (d *Device) withdrawFromPoller(epoll int, serve func() error) error {
+	if err := unix.EpollCtl(epoll, unix.EPOLL_CTL_DEL, d.descriptor, nil); err != nil {
+		return err
 	}
-	return errors.Join(err, unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, d.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	return errors.Join(serve(), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, d.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
 }
 
 // yieldCPU lets the caller, or the threads that send its data, run if they share this thread's CPU. It

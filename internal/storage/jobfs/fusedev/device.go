@@ -51,9 +51,12 @@ type Device struct {
 	descriptor int
 	number     uint64
 	// epoll stands for descriptor in the runtime's poller, from which a file cannot be withdrawn for a time.
-	epoll         *os.File
-	conn          syscall.RawConn
-	handler       Handler
+	epoll      *os.File
+	conn       syscall.RawConn
+	handler    Handler
+	callerCPUs CallerCPUs
+	// closeEvent is an eventfd that Close signals.
+	closeEvent    int
 	isClosed      atomic.Bool
 	burst         burstState
 	invalidations invalidationState
@@ -72,8 +75,8 @@ type Device struct {
 }
 
 // Mount mounts a file system at path that every user may access. The kernel checks no permissions.
-// Requests wait until Serve is called.
-func Mount(path string, handler Handler) (*Device, error) {
+// Requests wait until Serve is called. callerCPUs may be nil.
+func Mount(path string, handler Handler, callerCPUs CallerCPUs) (*Device, error) {
 	descriptor, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/fuse: %w", err)
@@ -89,7 +92,7 @@ func Mount(path string, handler Handler) (*Device, error) {
 	}
 	// The descriptor is watched only now, because it reports EPOLLERR before the mount.
 	device := &Device{
-		descriptor: descriptor, number: unix.Mkdev(status.Dev_major, status.Dev_minor), handler: handler,
+		descriptor: descriptor, number: unix.Mkdev(status.Dev_major, status.Dev_minor), handler: handler, callerCPUs: callerCPUs,
 		path: path, closed: make(chan struct{}), isolatedTasks: make(chan func()),
 	}
 	if err := device.createEpoll(); err != nil {
@@ -111,6 +114,9 @@ func (d *Device) createEpoll() error {
 	if err == nil {
 		d.conn, err = d.epoll.SyscallConn()
 	}
+	if err == nil {
+		d.closeEvent, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	}
 	if err != nil {
 		return errors.Join(err, d.epoll.Close())
 	}
@@ -130,12 +136,12 @@ func (d *Device) Serve() error {
 	var readErr error
 	pollErr := d.conn.Read(func(epoll uintptr) bool {
 		readErr = d.handleBurst(int(epoll))
-		return readErr != nil
+		return readErr != nil || d.isClosed.Load()
 	})
 	if d.isClosed.Load() {
 		return nil
 	}
-	return errors.Join(pollErr, readErr)
+	return fmt.Errorf("read /dev/fuse: %w", errors.Join(pollErr, readErr))
 }
 
 // Drain returns once the handler has processed the requests that were queued before the call.
@@ -152,8 +158,9 @@ func (d *Device) Close() error {
 		return os.ErrClosed
 	}
 	close(d.closed)
+	_, signalErr := unix.Write(d.closeEvent, getBytes(new(uint64(1))))
 	d.unblockInvalidations()
-	return errors.Join(d.epoll.Close(), unix.Close(d.descriptor))
+	return errors.Join(signalErr, d.epoll.Close(), unix.Close(d.descriptor), unix.Close(d.closeEvent))
 }
 
 func (d *Device) handleQueued(maxCount int) error {
@@ -166,11 +173,16 @@ func (d *Device) handleQueued(maxCount int) error {
 		switch err := d.handleNext(buffer); {
 		case errors.Is(err, unix.EAGAIN):
 			return nil
-		case err != nil && !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT):
-			return fmt.Errorf("read /dev/fuse: %w", err)
+		case !isTransientReadError(err):
+			return err
 		}
 	}
 	return nil
+}
+
+// isTransientReadError is also true for nil.
+func isTransientReadError(err error) bool {
+	return err == nil || errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT)
 }
 
 func (d *Device) handleNext(buffer *messageBuffer) error {
