@@ -141,6 +141,18 @@ at its path, supersedes the files up to that one, and publishes the rest again.
 
 Writing this showed a loss in the first version of superseding: a published file that the user moves away and back has a matching mark again, and the next transfer removed it as obsolete. The listing now names the superseded versions.
 
+## NFS
+
+`test/qemu/check-nfs` runs two jobs with a shared log and publication, and a resume, on Linux 6.1 with NFS 3 and 4.2. Each host and the user have their own mount, whose cache never expires.
+
+| Run | Cause |
+|---|---|
+| After a resume, one hard link kept the old contents | Not NFS: the resume restored each name as its own file. Inputs now have their key |
+| With NFS 4.2, a job missed another's line of the log, twice | I first blamed cached attributes, and made each lookup of a published file revalidate it, as an open would. The failure returned. Without delegations, three of three runs passed: the mounts of one kernel are one client, whose own writes recall nothing |
+
+By reading, a copy took its size from before the open, which is what refreshes it, and a reused inode number passed for the old file. The size is now read after the open, and the file handle stands in for the birth time.
+Delegations between separate machines, locks and `root_squash` have not been run.
+
 ## What Linux does not allow
 
 | Case | Why |

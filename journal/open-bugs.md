@@ -39,7 +39,7 @@ These are in addition to the README's list. Most are known only from reading the
 
 ## Never run
 
-- Live bases on a network file system, or under a `gang up` without root.
+- Live bases on a network file system other than NFS, on NFS between separate machines, or under a `gang up` without root.
 - The restore of AMX registers; a job script of more than 128 slots; the fix for a needless restart of 256 ranks during their first cut.
 - In CI: LAMMPS, `-large-ranks`, ecFlow, TELEMAC, and job scripts of a user other than root.
 

@@ -23,7 +23,7 @@ type baseQuery struct {
 	node      *inode
 	name      string
 	isListing bool
-	// publishedSequence, if not 0, makes the examination of name follow that publication. bypassesCache makes it ask the file server.
+	// publishedSequence, if not 0, makes the examination of name follow that publication. bypassesCache makes it ask the file server for every component.
 	publishedSequence uint64
 	bypassesCache     bool
 }
@@ -106,9 +106,12 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 			}
 		default:
 			if query.bypassesCache {
-				if err = reader.Revalidate(s.ctx, path.Join(truePath, query.name)); err != nil {
-					break
-				}
+				err = reader.Revalidate(s.ctx, "/", path.Join(truePath, query.name))
+			} else if query.publishedSequence > 0 {
+				err = reader.Revalidate(s.ctx, truePath, path.Join(truePath, query.name)) // An open on NFS would not use the cached attributes either.
+			}
+			if err != nil {
+				break
 			}
 			if statuses, err = reader.Stat(s.ctx, truePath, path.Join(truePath, query.name)); err == nil {
 				entries = map[string]*livebase.Status{query.name: statuses[1]}

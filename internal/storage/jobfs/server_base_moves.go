@@ -49,7 +49,7 @@ func (s *Server) identifyDirectories(directories map[*inode]*baseState) {
 	for node, base := range directories {
 		truePath := base.getPath()
 		go func() {
-			_ = s.config.Base.Revalidate(s.ctx, truePath) // Without it, the directory is identified at its next use.
+			_ = s.config.Base.Revalidate(s.ctx, "/", truePath) // Without it, the directory is identified at its next use.
 			statuses, err := s.config.Base.Stat(s.ctx, truePath)
 			s.mu.Lock()
 			defer s.mu.Unlock()

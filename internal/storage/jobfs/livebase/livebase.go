@@ -2,6 +2,7 @@
 package livebase
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,12 +109,12 @@ func (r *Reader) Stat(ctx context.Context, truePaths ...string) ([]*Status, erro
 	}, nil)
 }
 
-// Revalidate makes a network file system ask its server for the attributes of truePath and of each directory above it.
+// Revalidate makes a network file system ask its server for the attributes of truePath and of each directory above it, up to top.
 // An NFS client drops the names that it has cached for a directory, also the missing ones, when it finds that changed.
-func (r *Reader) Revalidate(ctx context.Context, truePath string) error {
+func (r *Reader) Revalidate(ctx context.Context, top, truePath string) error {
 	_, err := runAsOwner(ctx, r.threads, func() (struct{}, error) {
-		current := "/"
-		for name := range strings.SplitSeq(truePath, "/") {
+		current := top
+		for name := range strings.SplitSeq(strings.TrimPrefix(truePath, strings.TrimSuffix(top, "/")), "/") {
 			current = path.Join(current, name)
 			descriptor, err := r.openPath(current, unix.O_PATH)
 			if err != nil {
@@ -166,18 +167,23 @@ func (r *Reader) Open(ctx context.Context, truePath string) (File, error) {
 			return File{}, err
 		}
 		defer unix.Close(handle)
-		status, err := r.describeFile(handle)
-		if err != nil {
+		var found unix.Statx_t
+		if err := unix.Statx(handle, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &found); err != nil {
 			return File{}, err
 		}
-		if status == nil || !dirformat.IsRegular(status.Mode) {
-			return File{}, unix.ENOENT
+		if fileSystemType, err := r.getFileSystemType(handle, &found); err != nil || kernelFileSystems[fileSystemType] || !dirformat.IsRegular(uint32(found.Mode)) {
+			return File{}, cmp.Or(err, error(unix.ENOENT))
 		}
 		descriptor, err := unix.Open(formatDescriptorPath(handle), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return File{}, err
 		}
-		return File{os.NewFile(uintptr(descriptor), truePath), status}, nil
+		// On NFS, only the open has refreshed the size.
+		file := File{File: os.NewFile(uintptr(descriptor), truePath)}
+		if file.Status, err = r.describeFile(descriptor); err != nil {
+			return File{}, errors.Join(err, file.Close())
+		}
+		return file, nil
 	}, func(file File) { file.Close() })
 }
 
