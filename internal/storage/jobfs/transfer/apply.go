@@ -116,7 +116,7 @@ func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options App
 		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, isLinkTarget: map[string]bool{}, inputLinks: map[string]origin{}, attachedRoots: map[string]bool{},
 		finalModes: map[string]fs.FileMode{}, finalTimes: map[string]int64{}, unsyncedPaths: map[string]bool{}, stagedPaths: map[string]string{}, buffer: make([]byte, digestBufferBytes),
 	}
-	a.syncs.SetLimit(maxConcurrentSyncCount)
+	a.syncs.SetLimit(1)
 	if a.record, err = l.loadRecord(); err == nil {
 		err = a.finishTransfer(a.applyStream())
 	}
@@ -278,6 +278,9 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	if err != nil {
 		return err
 	}
+	if existing == nil && HasContents(entry) && entry.AppendOffset == nil {
+		defer a.root.holdDirectory(path.Dir(localPath))()
+	}
 	a.localPaths[string(entry.Path)], a.isWritten[localPath] = localPath, true
 	a.unsyncedPaths[path.Dir(localPath)] = true
 	if dirformat.IsDirectory(entry.Mode) {
@@ -315,7 +318,7 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 		isInputLink, err = true, a.discardContents(entry)
 	default:
 		var file *os.File
-		if file, err = a.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		if file, err = a.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL|unix.O_NONBLOCK, 0o600); err != nil {
 			return err
 		}
 		defer a.startSync(file)
@@ -423,18 +426,26 @@ func (a *applier) discardContents(entry *jobfspb.Entry) error {
 
 // writeFile also sets acl, which may be nil.
 func (a *applier) writeFile(entry *jobfspb.Entry, file *os.File, temporaryPath string, acl []byte) error {
+	var end, writebackEnd uint64
+	var writebacks errgroup.Group
+	writebacks.SetLimit(1)
 	err := a.stream.ReadContents(entry, func(data []byte, offset uint64) error {
 		_, err := file.WriteAt(data, int64(offset))
+		if end = max(end, offset+uint64(len(data))); end-writebackEnd >= writeBehindBytes && writebacks.TryGo(func() error { startWriteback(file); return nil }) {
+			writebackEnd = end
+		}
 		return err
 	})
-	if err != nil {
+	// On NFS, a change of the size or the time first writes all cached data.
+	if err := a.lease.runLongCall(func() error {
+		if err = errors.Join(err, writebacks.Wait()); err != nil || end == entry.Size {
+			return err
+		}
+		return file.Truncate(int64(entry.Size))
+	}); err != nil {
 		return err
 	}
-	// On NFS, a change of the size first writes all cached data.
-	if err := a.lease.runLongCall(func() error { return file.Truncate(int64(entry.Size)) }); err != nil {
-		return err
-	}
-	if err := a.root.setModificationTime(temporaryPath, entry.ModificationTime); err != nil {
+	if err := a.lease.runLongCall(func() error { return a.root.setModificationTime(temporaryPath, entry.ModificationTime) }); err != nil {
 		return err
 	}
 	a.summary.WrittenBytes += entry.Size

@@ -23,6 +23,37 @@ type outputRoot struct {
 	top *os.Root
 	// hasAttributes caches the result of supportsAttributes.
 	hasAttributes map[*os.Root]bool
+	// held is set by holdDirectory.
+	held *heldDirectory
+}
+
+type heldDirectory struct {
+	localPath string
+	root      *os.Root
+	file      *os.File
+}
+
+// holdDirectory spares the operations on the entries of a directory the walk to it, until release is called. They then follow no link out of it.
+func (o *outputRoot) holdDirectory(localPath string) (release func()) {
+	parent, name := o.resolve(localPath)
+	root, err := parent.OpenRoot(name)
+	if err != nil {
+		return func() {}
+	}
+	file, err := root.OpenFile(".", unix.O_PATH|unix.O_DIRECTORY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return func() { _ = root.Close() }
+	}
+	o.held = &heldDirectory{localPath, root, file}
+	return func() { o.held, _, _ = nil, file.Close(), root.Close() }
+}
+
+// resolveEntry is resolve, but prefers the held directory.
+func (o *outputRoot) resolveEntry(localPath string) (*os.Root, string) {
+	if o.held != nil && o.held.localPath == path.Dir(localPath) && o.roots[localPath] == nil {
+		return o.held.root, path.Base(localPath)
+	}
+	return o.resolve(localPath)
 }
 
 func openOutputRoot(directory string) (*outputRoot, error) {
@@ -95,12 +126,12 @@ func (o *outputRoot) Open(localPath string) (*os.File, error) {
 }
 
 func (o *outputRoot) OpenFile(localPath string, flags int, mode fs.FileMode) (*os.File, error) {
-	root, name := o.resolve(localPath)
+	root, name := o.resolveEntry(localPath)
 	return root.OpenFile(name, flags, mode)
 }
 
 func (o *outputRoot) Lstat(localPath string) (fs.FileInfo, error) {
-	root, name := o.resolve(localPath)
+	root, name := o.resolveEntry(localPath)
 	return root.Lstat(name)
 }
 
@@ -121,7 +152,7 @@ func (o *outputRoot) Chmod(localPath string, mode fs.FileMode) error {
 
 // setGroup does not follow a symbolic link, and succeeds if localPath has the group already.
 func (o *outputRoot) setGroup(localPath string, groupID uint32) error {
-	root, name := o.resolve(localPath)
+	root, name := o.resolveEntry(localPath)
 	if info, err := root.Lstat(name); err != nil || info.Sys().(*syscall.Stat_t).Gid == groupID {
 		return err
 	}
@@ -143,6 +174,9 @@ func (o *outputRoot) useParent(localPath string, use func(directory int, name st
 	parent, name := path.Dir(localPath), path.Base(localPath)
 	if o.roots[localPath] != nil && path.IsAbs(localPath) {
 		parent, name = localPath, "."
+	}
+	if o.held != nil && o.held.localPath == parent {
+		return use(int(o.held.file.Fd()), name)
 	}
 	return o.useDescriptor(parent, unix.O_PATH|unix.O_DIRECTORY, func(directory int) error { return use(directory, name) })
 }
@@ -236,7 +270,7 @@ func (o *outputRoot) removeWithType(localPath string, isDirectory bool) error {
 }
 
 func (o *outputRoot) Remove(localPath string) error {
-	root, name := o.resolve(localPath)
+	root, name := o.resolveEntry(localPath)
 	return root.Remove(name)
 }
 

@@ -8,15 +8,18 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
 const (
 	// maxUnsyncedFileCount files are written before any is synced, so that they share one commit of the
-	// file system's journal, and creating them waits for none.
-	maxUnsyncedFileCount = 512
+	// file system's journal, and creating them waits for none. One such batch is synced while the next is written.
+	maxUnsyncedFileCount = 256
 	// maxConcurrentSyncCount lets many files share one flush of the disk's cache.
 	maxConcurrentSyncCount = 64
+	// writeBehindBytes is how much of a file is written before its writeback starts.
+	writeBehindBytes = 4 << 20
 )
 
 // syncAndClose tolerates a file system that cannot sync directories.
@@ -54,17 +57,31 @@ func CreateDirectoryDurably(directory string) error {
 
 // startSync syncs and closes file in the background. syncChanges reports the result.
 func (a *applier) startSync(file *os.File) {
-	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // The sync reports any error.
 	if a.unsyncedFiles = append(a.unsyncedFiles, file); len(a.unsyncedFiles) == maxUnsyncedFileCount {
 		a.startQueuedSyncs()
 	}
 }
 
 func (a *applier) startQueuedSyncs() {
-	for _, file := range a.unsyncedFiles {
-		a.syncs.Go(func() error { return a.lease.runLongCall(func() error { return syncAndClose(file) }) })
-	}
+	files := a.unsyncedFiles
 	a.unsyncedFiles = nil
+	a.syncs.Go(func() error { return a.lease.runLongCall(func() error { return syncAndCloseAll(files) }) })
+}
+
+func syncAndCloseAll(files []*os.File) error {
+	for _, file := range files {
+		startWriteback(file)
+	}
+	var syncs errgroup.Group
+	syncs.SetLimit(maxConcurrentSyncCount)
+	for _, file := range files {
+		syncs.Go(func() error { return syncAndClose(file) })
+	}
+	return syncs.Wait()
+}
+
+func startWriteback(file *os.File) {
+	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // The sync reports any error.
 }
 
 // syncChanges sets modes, by local path, and returns once all changes so far are durable.

@@ -240,7 +240,7 @@ func (l *Lease) checkValidity() error {
 	if l.onProgress(); l.file == nil {
 		return nil
 	}
-	file, err := l.root.Open(l.getNamePrefix() + l.token)
+	file, err := l.root.top.OpenFile(l.getNamePrefix()+l.token, unix.O_NONBLOCK, 0)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESTALE) {
 		return ErrLeaseRevoked
 	} else if err != nil {
