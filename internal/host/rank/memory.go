@@ -6,7 +6,6 @@ import (
 
 	"github.com/gang-cluster/gang/internal/base/cadence"
 	"github.com/gang-cluster/gang/internal/base/proctree"
-	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 )
 
 const (
@@ -14,19 +13,22 @@ const (
 	minMemoryInterval = 500 * time.Millisecond
 	maxMemoryInterval = 4 * time.Second
 	// minGrowthBytes is the growth that counts as such.
-	minGrowthBytes = 16 << 20
+	minGrowthBytes      = 16 << 20
+	minCollapseInterval = time.Minute
 )
 
 // prepareForCaptures keeps work out of the pauses, until the rank has ended.
 //
 // It keeps as much staging memory resident as the host's ranks use. It collapses the rank's memory into
 // huge pages when the rank has stopped growing. It repeats that, for the pages that write protection
-// has split, whenever the number of checkpoints has doubled, which bounds the waste on short-lived memory.
+// has split, whenever the number of checkpoints has doubled or, after a checkpoint, minCollapseInterval
+// has passed, which bounds the waste on short-lived memory.
 func (r *Rank) prepareForCaptures(m *member, pid int) {
 	host := r.group.host
 	var peakBytes, collapsedBytes, collapsedCount uint64
 	defer func() { host.stagingDemand.Add(-peakBytes) }()
 	var taskPIDs []int
+	var collapseTime time.Time
 	for interval := minMemoryInterval; ; interval = min(2*interval, maxMemoryInterval) {
 		// The next step has new memory, also if it stays below the peak of the last.
 		if current := r.listTaskPIDs(pid); !slices.Equal(current, taskPIDs) {
@@ -43,12 +45,13 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 			host.Staging.Populate(r.ctx, host.stagingDemand.Add(usedBytes-peakBytes))
 			peakBytes = usedBytes
 		}
+		isCollapseDue := checkpointCount > 2*collapsedCount || checkpointCount > collapsedCount && time.Since(collapseTime) >= minCollapseInterval
 		if isGrowing {
 			interval = minMemoryInterval / 2
-		} else if peakBytes >= collapsedBytes+minGrowthBytes || collapsedBytes > 0 && checkpointCount > 2*collapsedCount {
-			collapsedBytes, collapsedCount = peakBytes, checkpointCount
+		} else if peakBytes >= collapsedBytes+minGrowthBytes || collapsedBytes > 0 && isCollapseDue {
+			collapsedBytes, collapsedCount, collapseTime = peakBytes, checkpointCount, time.Now()
 			for _, member := range proctree.ListTree(pid) {
-				_ = memory.CollapseHugePages(r.ctx, member, r.vmConfig.FreedRanges.Overlaps) // Small pages only make captures slower.
+				_ = r.getMachine().CollapseHugePages(r.ctx, member) // Small pages only make captures slower.
 			}
 		}
 		select {

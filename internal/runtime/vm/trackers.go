@@ -14,6 +14,7 @@ import (
 // trackedProcess is the page tracker of one address space. VM.captureMu guards all of them.
 type trackedProcess struct {
 	tracker *memory.Tracker
+	pid     int // on the host
 	region  int32
 	// pagemap stays bound to the address space, and reads as empty once execve or exit has freed it.
 	pagemap handle
@@ -130,7 +131,7 @@ func (vm *VM) replaceTracker(p *process, userfaultfd *os.File, region int32) (*t
 		tracker.Close()
 		return nil, err
 	}
-	tracked := &trackedProcess{tracker: tracker, region: region, pagemap: pagemap}
+	tracked := &trackedProcess{tracker: tracker, pid: p.pid, region: region, pagemap: pagemap}
 	vm.trackers[p.getGuestPID()] = tracked
 	return tracked, nil
 }

@@ -34,38 +34,45 @@ func canUseHugePages() bool {
 // its mappings during a collapse. It skips the chunks for which isFreed is true, because a collapse turns
 // pages that MADV_FREE has released into ordinary ones.
 func CollapseHugePages(ctx context.Context, pid int, isFreed func(chunk sparse.Extent) bool) error {
+	return collapseChunks(ctx, pid, scanQuery{required: pageIsWritten}, isFreed, func(c *collapser, chunk sparse.Extent) error { return c.collapse(chunk) })
+}
+
+// collapser has the files of the process whose chunks it collapses.
+type collapser struct {
+	space *addressSpace
+	pidfd int
+	// failureCount counts the failures in a row.
+	failureCount int
+}
+
+// collapseChunks calls visit for each unshared chunk that is full of small anonymous pages which match query.
+func collapseChunks(ctx context.Context, pid int, query scanQuery, isFreed func(sparse.Extent) bool, visit func(*collapser, sparse.Extent) error) (err error) {
 	if !probeScanFeatures().hasScan || !canUseHugePages() {
 		return nil
 	}
-	process, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
+	c := &collapser{}
+	if c.pidfd, err = unix.PidfdOpen(pid, 0); err != nil {
 		return fmt.Errorf("open PID %d: %w", pid, err)
 	}
-	defer unix.Close(process)
-	space, err := openAddressSpace(pid, os.O_RDONLY)
+	defer unix.Close(c.pidfd)
+	if c.space, err = openAddressSpace(pid, os.O_RDONLY); err != nil {
+		return err
+	}
+	defer c.space.close()
+	c.space.access.mayShare = true
+	const addressSpaceEnd = 1<<47 - pageSize
+	query.required, query.excluded = query.required|pageIsPresent, query.excluded|pageIsHuge|pageIsFile|pageIsZero
+	pages, err := c.space.listPages(sparse.Extent{Length: addressSpaceEnd}, query)
 	if err != nil {
 		return err
 	}
-	defer space.close()
-	chunks, err := space.listSmallPageChunks()
-	if err != nil {
-		return err
-	}
-	failureCount := 0
-	for _, chunk := range chunks {
-		if isFreed(chunk) || !space.isExclusive(pageSet{chunk}) {
+	for chunk := range pages.split(chunkSize) {
+		if chunk.Length < chunkSize || isFreed(chunk) || !c.space.isExclusive(pageSet{chunk}) {
 			continue // A collapse would duplicate the pages that the process shares after a fork.
 		}
 		startTime := time.Now()
-		switch err := collapseChunk(process, chunk); {
-		case err == nil:
-			failureCount = 0
-		case errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EAGAIN):
-			// The chunk spans two mappings, has MADV_NOHUGEPAGE or is pinned.
-		default:
-			if failureCount++; failureCount == maxCollapseFailureCount {
-				return fmt.Errorf("collapse address %#x of PID %d: %w", chunk.Offset, pid, err)
-			}
+		if err := visit(c, chunk); err != nil {
+			return err
 		}
 		select {
 		case <-time.After(time.Since(startTime)):
@@ -76,18 +83,19 @@ func CollapseHugePages(ctx context.Context, pid int, isFreed func(chunk sparse.E
 	return nil
 }
 
-// listSmallPageChunks returns the chunks that are full of small, anonymous, unprotected pages.
-func (s *addressSpace) listSmallPageChunks() (chunks []sparse.Extent, err error) {
-	const addressSpaceEnd = 1<<47 - pageSize
-	var pages pageSet
-	query := scanQuery{required: pageIsPresent | pageIsWritten, excluded: pageIsHuge | pageIsFile | pageIsZero}
-	err = s.scan(sparse.Extent{Length: addressSpaceEnd}, query, func(extent sparse.Extent, _ uint64) { pages.add(extent) })
-	for piece := range pages.split(chunkSize) {
-		if piece.Length == chunkSize {
-			chunks = append(chunks, piece)
+// collapse returns an error only once the host seems to have no free huge page.
+func (c *collapser) collapse(chunk sparse.Extent) error {
+	switch err := collapseChunk(c.pidfd, chunk); {
+	case err == nil:
+		c.failureCount = 0
+	case errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EAGAIN):
+		// The chunk spans two mappings, has MADV_NOHUGEPAGE or is pinned.
+	default:
+		if c.failureCount++; c.failureCount == maxCollapseFailureCount {
+			return fmt.Errorf("collapse address %#x of PID %d: %w", chunk.Offset, c.space.pid, err)
 		}
 	}
-	return chunks, err
+	return nil
 }
 
 func collapseChunk(pidfd int, chunk sparse.Extent) error {

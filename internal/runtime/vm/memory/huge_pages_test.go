@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"context"
 	"errors"
 	"os"
 	"testing"
@@ -23,7 +24,7 @@ func TestCollapseAddsNoMemoryAndLosesNoChange(t *testing.T) {
 	f.fill(partial, chunkSize-pageSize, 3)
 	f.fill(full, chunkSize, 4)
 	before := scanChild(t, f)
-	if err := CollapseHugePages(t.Context(), f.process.Pid, func(sparse.Extent) bool { return false }); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EPERM) {
+	if err := CollapseHugePages(t.Context(), f.process.Pid, isNeverFreed); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EPERM) {
 		t.Skip(err)
 	} else {
 		check(t, err)
@@ -49,3 +50,52 @@ func scanChild(t *testing.T, f *fixture) pageStates {
 	check(t, err)
 	return pages
 }
+
+func skipWithoutCollapse(t *testing.T, err error) {
+	if os.Geteuid() != 0 || !canUseHugePages() || errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EPERM) {
+		t.Skip("a collapse needs root and free transparent huge pages: ", err)
+	}
+	check(t, err)
+}
+
+func TestCollapseOfProtectedChunksKeepsOnlyUnchangedOnesClean(t *testing.T) {
+	const unchanged, changed = arenaStart, arenaStart + chunkSize
+	f := newFixture(t, withTracking, 0)
+	f.mapAnonymous(arenaStart, 2*chunkSize)
+	f.runSyscall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1)
+	f.fill(arenaStart, 2*chunkSize, 1)
+	f.runSyscall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)
+	f.startTracking()
+	// A write that leaves no trace in the protection, like one between the collapse and the new protection.
+	writeUnseen := func(context.Context, func([]Mapping)) error {
+		f.fill(changed, pageSize, 2)
+		space, err := openAddressSpace(f.process.Pid, os.O_RDONLY)
+		check(t, err)
+		defer space.close()
+		_, err = space.protectWrittenPages(pageSet{{Offset: changed, Length: chunkSize}})
+		return err
+	}
+	skipWithoutCollapse(t, f.tracker.CollapseStableChunks(t.Context(), isNeverFreed, writeUnseen))
+	if huge := scanChild(t, f).huge; !huge.overlaps(sparse.Extent{Offset: unchanged, Length: chunkSize}) {
+		t.Errorf("huge pages are %#x, expected address %#x", huge, unchanged)
+	}
+	expectChangedBytes(t, f, chunkSize)
+}
+
+func TestFewWrittenHugePagesAreCopiedWholeAndManyStayTracked(t *testing.T) {
+	for writtenCount, expectedBytes := range map[uint64]uint64{1: chunkSize, 8: 8 * pageSize} {
+		f := newFixture(t, withTracking, 0)
+		f.mapAnonymous(arenaStart, 8*chunkSize)
+		f.fill(arenaStart, 8*chunkSize, 1)
+		skipWithoutCollapse(t, CollapseHugePages(t.Context(), f.process.Pid, isNeverFreed))
+		f.startTracking()
+		for value := range uint64(2) {
+			f.store(StoreRequest{Start: arenaStart, End: arenaStart + writtenCount*chunkSize, RunBytes: pageSize, StrideBytes: chunkSize, Value: value + 2})
+			if changedBytes := f.checkpoint(); value == 1 && changedBytes != expectedBytes {
+				t.Errorf("with a write in %d of 8 huge pages, a checkpoint copied %d bytes, expected %d", writtenCount, changedBytes, expectedBytes)
+			}
+		}
+	}
+}
+
+func isNeverFreed(sparse.Extent) bool { return false }

@@ -19,6 +19,9 @@ const (
 	// hotShareDivisor: once more than 1/hotShareDivisor of a chunk's pages are written between two
 	// captures, their write faults cost more than a copy of the chunk.
 	hotShareDivisor = 3
+	// A write splits a protected huge page, which slows every later access to it. So such chunks count as hot, unless
+	// they are more than 1/splitShareDivisor of all: then their copies would cost a sparse writer too much.
+	splitShareDivisor = 8
 	// sampleCount pages of an unprotected chunk are compared between captures.
 	sampleCount = 16
 	// A chunk becomes tracked if at most this many samples changed. A huge page is cheaper to copy,
@@ -80,20 +83,20 @@ func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decisi
 	now := time.Now()
 	chunks := make(map[uint64]chunk, len(p.chunks))
 	sampler := sampler{reader: reader, populated: pages.populated}
+	keepsHugePages := !isLive && p.hasFewSplitChunks(pages)
 	for piece := range pages.populated.split(chunkSize) {
 		extent := sparse.Extent{Offset: piece.Offset - piece.Offset%chunkSize, Length: chunkSize}
 		if _, isDecided := chunks[extent.Offset]; isDecided {
 			continue
 		}
 		state := p.chunks[extent.Offset]
-		populatedBytes := pages.populated.countBytesWithin(extent)
-		writtenBytes := populatedBytes - min(populatedBytes, pages.protected.countBytesWithin(extent))
+		populatedBytes, writtenBytes := pages.countChunkBytes(extent)
 		switch {
 		case isLive && state.isRewritten(now):
 		case isLive && state.mode == chunkIsTracked && writtenBytes*sampleCount > populatedBytes*maxLiveChangedSampleCount:
 			state.mode, state.sampleHashes, state.rewriteTime = chunkIsSampled, sampler.hashSamples(extent.Offset), now
 			result.unprotect.add(extent)
-		case !isLive && state.mode == chunkIsTracked && writtenBytes > populatedBytes/hotShareDivisor:
+		case !isLive && state.mode == chunkIsTracked && (writtenBytes > populatedBytes/hotShareDivisor || keepsHugePages && isSplit(populatedBytes, writtenBytes)):
 			state.markHot()
 			result.unprotect.add(extent) // This also lets khugepaged restore a huge page.
 		case !isLive && state.mode == chunkIsHot && state.backoffCount > 0:
@@ -111,6 +114,27 @@ func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decisi
 	}
 	p.chunks = chunks
 	return result
+}
+
+func (p *pageStates) countChunkBytes(chunk sparse.Extent) (populatedBytes, writtenBytes uint64) {
+	populatedBytes = p.populated.countBytesWithin(chunk)
+	return populatedBytes, populatedBytes - min(populatedBytes, p.protected.countBytesWithin(chunk))
+}
+
+// isSplit reports whether a tracked chunk could be a huge page but for a few writes.
+func isSplit(populatedBytes, writtenBytes uint64) bool {
+	return populatedBytes == chunkSize && writtenBytes > 0 && writtenBytes <= chunkSize/hotShareDivisor
+}
+
+// hasFewSplitChunks returns false for a process without huge pages.
+func (p *policy) hasFewSplitChunks(pages pageStates) bool {
+	splitCount := 0
+	for address, state := range p.chunks {
+		if state.mode == chunkIsTracked && isSplit(pages.countChunkBytes(sparse.Extent{Offset: address, Length: chunkSize})) {
+			splitCount++
+		}
+	}
+	return len(pages.huge) > 0 && splitCount*splitShareDivisor <= len(p.chunks)
 }
 
 // listChunks returns the chunks for which isSelected is true.

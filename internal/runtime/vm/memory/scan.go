@@ -141,6 +141,15 @@ func (s *addressSpace) protectWrittenPages(ranges pageSet) (written pageSet, err
 	return written, nil
 }
 
+// listPages returns the pages that match query.
+func (s *addressSpace) listPages(within sparse.Extent, query scanQuery) (pages pageSet, err error) {
+	err = s.scan(within, query, func(extent sparse.Extent, _ uint64) { pages.add(extent) })
+	return pages, err
+}
+
+// protectedPages selects the pages that were not written since they were protected.
+var protectedPages = scanQuery{required: pageIsRegistered, excluded: pageIsWritten, anyOf: pageIsPresent | pageIsSwapped}
+
 // scan calls visit for each run of matching pages with equal returned categories, in address order.
 func (s *addressSpace) scan(within sparse.Extent, query scanQuery, visit func(extent sparse.Extent, categories uint64)) error {
 	for start := within.Offset; start < within.End(); {

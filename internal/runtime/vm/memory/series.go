@@ -29,6 +29,7 @@ type base struct {
 func (t *Tracker) ForkBase() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.reductionCount++
 	original := t.bases[CheckpointSeries]
 	t.bases[MigrationSeries] = base{clean: slices.Clone(original.clean), saved: slices.Clone(original.saved)}
 }
@@ -37,11 +38,13 @@ func (t *Tracker) ForkBase() {
 func (t *Tracker) ForkEmptyBase() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.reductionCount++
 	t.bases[MigrationSeries] = base{}
 }
 
 // reduceCleanLocked applies reduce to the clean pages of each base, and of each snapshot that may become one.
 func (t *Tracker) reduceCleanLocked(reduce func(pageSet) pageSet) {
+	t.reductionCount++
 	for index := range t.bases {
 		b := &t.bases[index]
 		b.clean = reduce(b.clean)

@@ -100,6 +100,7 @@ func (s *Snapshot) finish(isAccepted bool) {
 	defer s.tracker.mu.Unlock()
 	b := &s.tracker.bases[s.series]
 	b.outstanding = nil
+	s.tracker.reductionCount++
 	if isAccepted {
 		b.saved, b.clean = s.populated, s.clean.subtract(s.missing).subtract(s.omitted)
 	}

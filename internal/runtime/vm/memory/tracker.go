@@ -7,8 +7,8 @@
 // Invariants:
 //   - A page in base.clean that is registered and write-protected equals that base's image. The
 //     process can only remove protection. The tracker removes a page from the clean pages of every base
-//     and outstanding snapshot before it registers or protects it, and only Accept and SetBase add
-//     pages, so a discarded or failed capture loses no change.
+//     and outstanding snapshot before it registers or protects it, and only Accept, SetBase and
+//     CollapseStableChunks add pages, so a discarded or failed capture loses no change.
 //   - The choice of chunks to protect affects speed only.
 //   - A page is protected before it is copied.
 //   - Registration splits no mapping (registration.go).
@@ -42,6 +42,9 @@ type Mapping struct {
 
 func (m Mapping) getExtent() sparse.Extent { return newExtent(m.Start, m.End) }
 
+// FreezeFunc is the type of Options.Freeze.
+type FreezeFunc func(ctx context.Context, visit func([]Mapping)) error
+
 // Options control one capture.
 type Options struct {
 	Series Series
@@ -64,7 +67,7 @@ type Options struct {
 	// passes the current mappings to visit, unless that is nil. A Live capture calls it to register
 	// mappings, and between protecting and copying, because direct I/O that has pinned a page writes it
 	// without a fault. If it is nil, a Live capture protects nothing, and the next capture copies the same pages again.
-	Freeze func(ctx context.Context, visit func([]Mapping)) error
+	Freeze FreezeFunc
 	// Sharing is nil only for a process that has no relative. Borrowed pages are not saved.
 	Sharing *Sharing
 	// RunOnTracer, which may be nil, calls its argument on the thread that traces the process. With
@@ -83,6 +86,8 @@ type Tracker struct {
 	policy      policy
 	registered  pageSet // Registered with userfaultfd, unless the process has replaced the mapping since.
 	bases       [seriesCount]base
+	// reductionCount increases whenever the clean pages of a base or snapshot may shrink or be replaced.
+	reductionCount uint64
 }
 
 // NewTracker returns a tracker that stores the page at address A at offset A of the given region.
