@@ -16,24 +16,14 @@ func (vm *VM) CollapseHugePages(ctx context.Context, pid int) error {
 	if err := memory.CollapseHugePages(ctx, pid, vm.config.FreedRanges.Overlaps); err != nil {
 		return err
 	}
-	tracker := vm.findTracker(pid)
-	if tracker == nil {
+	vm.captureMu.Lock()
+	tracked := vm.findTrackedProcess(pid)
+	if vm.captureMu.Unlock(); tracked == nil {
 		return nil
 	}
-	return tracker.CollapseStableChunks(ctx, vm.config.FreedRanges.Overlaps, func(ctx context.Context, _ func([]memory.Mapping)) error {
+	return tracked.tracker.CollapseStableChunks(ctx, vm.config.FreedRanges.Overlaps, func(ctx context.Context, _ func([]memory.Mapping)) error {
 		ctx, cancel := context.WithTimeout(ctx, maxBarrierTime)
 		defer cancel()
 		return vm.runWhileFrozen(ctx, func() error { return nil })
 	})
-}
-
-func (vm *VM) findTracker(pid int) *memory.Tracker {
-	vm.captureMu.Lock()
-	defer vm.captureMu.Unlock()
-	for _, tracked := range vm.trackers {
-		if tracked.pid == pid {
-			return tracked.tracker
-		}
-	}
-	return nil
 }

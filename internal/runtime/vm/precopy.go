@@ -57,7 +57,7 @@ func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, err
 func (vm *VM) Presave(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
-	return vm.captureRunning(ctx, writer, memory.Options{Series: memory.CheckpointSeries})
+	return vm.captureRunning(ctx, writer, memory.Options{Series: memory.CheckpointSeries, IsPresave: true})
 }
 
 // CountChangedBytes estimates the memory that Snapshot would copy now.
@@ -92,6 +92,9 @@ func (vm *VM) isExiting() bool {
 func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, options memory.Options) (*Snapshot, error) {
 	if vm.hasExited() {
 		return nil, ErrExited
+	}
+	if !options.DefersPages {
+		vm.attachMissingTrackers(ctx)
 	}
 	c, err := vm.startCapture(writer, true)
 	if err != nil {

@@ -1,11 +1,13 @@
 package vm
 
 import (
+	"context"
 	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/base/proctree"
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
@@ -26,6 +28,11 @@ type trackedProcess struct {
 func (t *trackedProcess) hasAddressSpace() bool {
 	count, _ := unix.Pread(int(t.pagemap), make([]byte, 8), 0)
 	return count > 0
+}
+
+// isAttached reports whether t, which may be nil, was created for a stopped process that still has its address space.
+func (t *trackedProcess) isAttached() bool {
+	return t != nil && !t.isProvisional && t.hasAddressSpace()
 }
 
 func (t *trackedProcess) close() {
@@ -49,6 +56,16 @@ func (c *capture) closeUnusedTrackers() {
 	})
 }
 
+// findTrackedProcess takes a host PID, and may return nil.
+func (vm *VM) findTrackedProcess(pid int) *trackedProcess {
+	for _, tracked := range vm.trackers {
+		if tracked.pid == pid {
+			return tracked
+		}
+	}
+	return nil
+}
+
 // selectRegion returns the region that a process already has, or the lowest free one.
 func (vm *VM) selectRegion(pid int32) (int32, error) {
 	if tracked := vm.trackers[pid]; tracked != nil {
@@ -68,7 +85,7 @@ func (vm *VM) selectRegion(pid int32) (int32, error) {
 
 // findOrCreateTracker returns a tracker for a running process.
 func (vm *VM) findOrCreateTracker(p *process) (*trackedProcess, error) {
-	if tracked := vm.trackers[p.getGuestPID()]; tracked != nil && !tracked.isProvisional && tracked.hasAddressSpace() {
+	if tracked := vm.trackers[p.getGuestPID()]; tracked.isAttached() {
 		return tracked, nil
 	}
 	region, err := vm.selectRegion(p.getGuestPID())
@@ -84,7 +101,7 @@ func (vm *VM) findOrCreateTracker(p *process) (*trackedProcess, error) {
 
 // attachTracker returns a tracker for a stopped process.
 func (vm *VM) attachTracker(p *process) (*trackedProcess, error) {
-	if tracked := vm.trackers[p.getGuestPID()]; tracked != nil && !tracked.isProvisional && tracked.hasAddressSpace() {
+	if tracked := vm.trackers[p.getGuestPID()]; tracked.isAttached() {
 		return tracked, nil
 	}
 	region, err := vm.selectRegion(p.getGuestPID())
@@ -96,6 +113,31 @@ func (vm *VM) attachTracker(p *process) (*trackedProcess, error) {
 		return nil, err
 	}
 	return vm.replaceTracker(p, userfaultfd, region)
+}
+
+// attachMissingTrackers stops a running VM for a moment if a process has no dirty tracking yet. Without it, a
+// live capture would copy the memory that keeps changing too. That is all that a failure costs.
+func (vm *VM) attachMissingTrackers(ctx context.Context) {
+	untracked := proctree.ListTree(vm.sandbox.GetInitPID())
+	untracked = slices.DeleteFunc(untracked, func(pid int) bool { return pid == vm.sandbox.GetInitPID() || vm.findTrackedProcess(pid).isAttached() })
+	vm.freezeMu.Lock()
+	defer vm.freezeMu.Unlock()
+	if len(untracked) == 0 || vm.isFrozen.Load() {
+		return
+	}
+	_ = vm.freezeBrieflyLocked(ctx, func(f *Frozen) error {
+		return f.tracer.Do(func() error {
+			for _, p := range f.listLiveProcesses() {
+				if p.memoryOwner != nil {
+					continue
+				}
+				if _, err := vm.attachTracker(p); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
 }
 
 // startTracking gives a process whose memory has just been loaded its tracker. It precedes the steps of

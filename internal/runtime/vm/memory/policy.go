@@ -74,11 +74,24 @@ type policy struct {
 // decision lists whole chunks.
 type decision struct {
 	protect, unprotect pageSet
+	// renewed is the part of protect that was tracked before.
+	renewed pageSet
 }
 
-// decide advances every chunk that has populated pages, and forgets the others. For a live capture
-// it also protects chunks that were never seen, because pre-copy gains nothing without protection.
-func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decision {
+// captureKind selects the thresholds of a decision.
+type captureKind uint8
+
+const (
+	captureIsFrozen captureKind = iota
+	// A pre-copy also protects chunks that were never seen, because it gains nothing without protection.
+	captureIsPrecopy
+	// A presave protects only chunks that have stopped changing. The cut would store any other page a second time.
+	captureIsPresave
+)
+
+// decide advances every chunk that has populated pages, and forgets the others.
+func (p *policy) decide(pages pageStates, reader pageReader, kind captureKind) decision {
+	isLive := kind != captureIsFrozen
 	var result decision
 	now := time.Now()
 	chunks := make(map[uint64]chunk, len(p.chunks))
@@ -93,21 +106,25 @@ func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decisi
 		populatedBytes, writtenBytes := pages.countChunkBytes(extent)
 		switch {
 		case isLive && state.isRewritten(now):
-		case isLive && state.mode == chunkIsTracked && writtenBytes*sampleCount > populatedBytes*maxLiveChangedSampleCount:
+		case isLive && state.mode == chunkIsTracked && kind.isMostlyWritten(populatedBytes, writtenBytes):
 			state.mode, state.sampleHashes, state.rewriteTime = chunkIsSampled, sampler.hashSamples(extent.Offset), now
 			result.unprotect.add(extent)
-		case !isLive && state.mode == chunkIsTracked && (writtenBytes > populatedBytes/hotShareDivisor || keepsHugePages && isSplit(populatedBytes, writtenBytes)):
+		case !isLive && state.mode == chunkIsTracked && (kind.isMostlyWritten(populatedBytes, writtenBytes) || keepsHugePages && isSplit(populatedBytes, writtenBytes)):
 			state.markHot()
 			result.unprotect.add(extent) // This also lets khugepaged restore a huge page.
 		case !isLive && state.mode == chunkIsHot && state.backoffCount > 0:
 			state.backoffCount--
-		case state.mode == chunkIsNew && isLive:
+		case kind == captureIsPresave && state.mode == chunkIsHot && state.backoffCount > 0:
+		case state.mode == chunkIsNew && kind == captureIsPrecopy:
 			state.mode = chunkIsTracked
 		case state.mode != chunkIsTracked:
-			state.recordSamples(sampler.hashSamples(extent.Offset), getSampleLimit(isLive, pages.huge.overlaps(extent)), now)
+			state.recordSamples(sampler.hashSamples(extent.Offset), kind.getSampleLimit(pages.huge.overlaps(extent)), now)
 		}
 		if state.mode == chunkIsTracked && writtenBytes > 0 {
 			result.protect.add(extent)
+			if p.chunks[extent.Offset].mode == chunkIsTracked {
+				result.renewed.add(extent)
+			}
 		}
 		state.isStable = state.mode == chunkIsTracked && (state.isStable || !isLive)
 		chunks[extent.Offset] = state
@@ -164,10 +181,20 @@ func (c *chunk) isRewritten(now time.Time) bool {
 	return c.mode != chunkIsTracked && now.Sub(c.rewriteTime) < minRewrittenTime
 }
 
+// isMostlyWritten reports whether a protected chunk costs more in faults than it saves.
+func (k captureKind) isMostlyWritten(populatedBytes, writtenBytes uint64) bool {
+	if k == captureIsPrecopy {
+		return writtenBytes*sampleCount > populatedBytes*maxLiveChangedSampleCount
+	}
+	return writtenBytes > populatedBytes/hotShareDivisor
+}
+
 // getSampleLimit returns how many samples of a chunk may change if it is to be protected.
-func getSampleLimit(isLive, isHuge bool) int {
+func (k captureKind) getSampleLimit(isHuge bool) int {
 	switch {
-	case isLive:
+	case k == captureIsPresave:
+		return 0
+	case k == captureIsPrecopy:
 		return maxLiveChangedSampleCount
 	case isHuge:
 		return maxChangedHugeSampleCount

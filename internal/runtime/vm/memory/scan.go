@@ -77,6 +77,7 @@ type pageStates struct {
 	protected  pageSet // Registered pages that were not written since they were protected.
 	huge       pageSet // Populated pages that are mapped as huge pages.
 	guards     pageSet // Guard regions, which are not populated.
+	rewritten  pageSet // Pages of tracked chunks that were written since the previous capture. Only a live capture sets it.
 }
 
 func (p *pageStates) add(extent sparse.Extent, mapping Mapping, categories uint64) {

@@ -65,6 +65,7 @@ func TestInterleavedSeriesLoseNoChange(t *testing.T) {
 				}
 				series := Series(random.IntN(int(seriesCount)))
 				options := Options{Series: series, Live: random.IntN(2) == 0, OmitsPages: random.IntN(2) == 0, Freeze: f.visitMappings}
+				options.IsPresave = series == CheckpointSeries && options.Live && options.OmitsPages
 				options.DefersPages = options.Live && options.OmitsPages && random.IntN(3) == 0
 				all[series].advance(f, options, random.IntN(4) != 0)
 			}

@@ -60,6 +60,9 @@ type Options struct {
 	// DefersPages makes a Live capture with OmitsPages treat the pages that the last capture can omit as
 	// unpopulated, and protect nothing. The last capture then omits them all, changed or not.
 	DefersPages bool
+	// IsPresave makes a Live capture with OmitsPages leave out all that has changed since the previous capture, which may
+	// have been discarded. The image keeps the older contents of those pages.
+	IsPresave bool
 	// Live says that the process is running. Snapshot.WriteTo then reads the pages from it, while
 	// the other series may be captured. Their contents are fuzzy, and the next capture corrects them.
 	Live bool
@@ -73,6 +76,17 @@ type Options struct {
 	// RunOnTracer, which may be nil, calls its argument on the thread that traces the process. With
 	// proc_mem.force_override=ptrace, no other thread can read pages that the process cannot.
 	RunOnTracer func(func() error) error
+}
+
+func (o Options) getKind() captureKind {
+	switch {
+	case !o.Live:
+		return captureIsFrozen
+	case o.IsPresave:
+		return captureIsPresave
+	default:
+		return captureIsPrecopy
+	}
 }
 
 // Tracker captures one process repeatedly. It is safe for concurrent use.
@@ -194,7 +208,7 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 	previous := &t.bases[options.Series]
 	large := t.registered
 	if !options.Live || options.DefersPages {
-		// An overlay needs no tracking, which a process gets only at its first checkpoint.
+		// An overlay needs no tracking, which a process may lack.
 		large = large.union(listLargeAnonymousRuns(mappings, pages))
 	}
 	omittable := pages.populated.intersect(large).subtract(pages.private).subtract(space.access.shared)
@@ -214,10 +228,14 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 	if options.OmitsPages && options.Live {
 		now := time.Now()
 		tracked := t.policy.listChunks(func(c chunk) bool { return c.mode == chunkIsTracked })
-		rewritten := t.policy.listChunks(func(c chunk) bool { return c.isRewritten(now) })
+		if options.IsPresave {
+			tracked = tracked.subtract(pages.rewritten)
+		}
 		snapshot.omittable, snapshot.omitted = snapshot.omitted.intersect(tracked), snapshot.omitted.subtract(tracked)
-		// Their older contents would only occupy the link.
-		snapshot.removed = snapshot.removed.union(snapshot.omitted.intersect(rewritten))
+		if !options.IsPresave { // Their older contents would only occupy the link.
+			rewritten := t.policy.listChunks(func(c chunk) bool { return c.isRewritten(now) })
+			snapshot.removed = snapshot.removed.union(snapshot.omitted.intersect(rewritten))
+		}
 	}
 	copied := changed.subtract(snapshot.omitted)
 	snapshot.clean, snapshot.changedBytes = pages.populated, copied.countBytes()
@@ -267,26 +285,26 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 	if options.DefersPages {
 		return pages, nil
 	}
-	written, err := t.renewProtectionLocked(space, pages, options.Live)
+	written, renewed, err := t.renewProtectionLocked(space, pages, options.getKind())
 	if err != nil || !options.Live {
 		return pages, err
 	}
-	pages.populated = pages.populated.union(written.subtract(borrowed))
+	pages.populated, pages.rewritten = pages.populated.union(written.subtract(borrowed)), written.intersect(renewed)
 	return pages, options.Freeze(ctx, nil)
 }
 
-// renewProtectionLocked returns the pages that it protected.
-func (t *Tracker) renewProtectionLocked(space *addressSpace, pages pageStates, isLive bool) (pageSet, error) {
+// renewProtectionLocked returns the pages that it protected, and decision.renewed.
+func (t *Tracker) renewProtectionLocked(space *addressSpace, pages pageStates, kind captureKind) (written, renewed pageSet, err error) {
 	pages.populated = pages.populated.intersect(t.registered)
-	decision := t.policy.decide(pages, space, isLive)
+	decision := t.policy.decide(pages, space, kind)
 	for _, extent := range decision.unprotect.intersect(t.registered) {
 		_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
 	}
-	written, err := space.protectWrittenPages(decision.protect.intersect(t.registered))
+	written, err = space.protectWrittenPages(decision.protect.intersect(t.registered))
 	if err != nil {
 		t.markAllChangedLocked() // It is unknown which pages were protected.
-		return nil, err
+		return nil, nil, err
 	}
 	t.markChangedLocked(written)
-	return written, nil
+	return written, decision.renewed, nil
 }
