@@ -220,7 +220,7 @@ func (m *migration) receive(c *Coordinator, exported *workerpb.Result) {
 	commands := make([]*workerpb.Command, len(hosts))
 	for index, host := range hosts {
 		step := &workerpb.Receive{Job: description, Source: m.source, Final: m.phase == migrationLoading, WorkAtRisk: exported.WorkAtRisk}
-		step.IsUrgent = m.isDirect()
+		step.IsUrgent = m.isRoundUrgent()
 		for _, image := range exported.Images {
 			if position := slices.Index(m.ranks, image.Rank); position >= 0 && m.destinations[position] == host {
 				step.Images = append(step.Images, image)
@@ -273,7 +273,7 @@ func (m *migration) end(c *Coordinator, cause error) {
 	numbers := map[string]float64{"blackout_seconds": blackout.Seconds(), "duration_seconds": c.now.Sub(m.startTime).Seconds()}
 	switch {
 	case cause == nil:
-		if !m.isDirect() {
+		if !m.isDirect() && !m.precopy.followsWrites {
 			c.recordSwitchoverOverhead(blackout - m.precopy.predictTransfer(m.precopy.newest.copyBytes, m.precopy.newest.omittedBytes))
 		}
 		numbers["round_count"] = float64(m.precopy.roundCount)

@@ -29,6 +29,8 @@ const (
 	// minObservedBlackout is the blackout from which it pays to wait workerpb.ObservationTime, to learn
 	// which of the memory that changed since the last cut is still changing.
 	minObservedBlackout = 5 * time.Second
+	// minFollowedBlackout is the transfer of changing memory from which a last round sends it in the order of its writes.
+	minFollowedBlackout = 200 * time.Millisecond
 	// defaultSwitchoverOverhead is the blackout without its transfer, until the job has measured its own.
 	defaultSwitchoverOverhead = 100 * time.Millisecond
 )
@@ -61,6 +63,8 @@ type precopy struct {
 	probeReference []byte
 	// bytesPerSecond holds the rate of each destination while all receive at once. It is nil before the probe.
 	bytesPerSecond map[string]float64
+	// followsWrites is set from the start of such a last round.
+	followsWrites bool
 	// predictedBlackout is 0 until the first round has been reviewed.
 	predictedBlackout time.Duration
 }
@@ -129,7 +133,7 @@ func (m *migration) completePrecopyStep(c *Coordinator, answers results) {
 		m.phase = migrationPreloading
 		m.receive(c, answers[0])
 	case migrationPreloading:
-		if m.isDirect() {
+		if m.isDirect() || m.precopy.followsWrites {
 			m.phase = migrationDeferred
 		} else {
 			m.beginScan(c)
@@ -166,7 +170,7 @@ func (m *migration) planNextRound(c *Coordinator) {
 		isFinal := !p.isGaining()
 		if err := m.review(c, isFinal); err != nil {
 			c.endOperation(m, err)
-		} else if isFinal {
+		} else if p.followsWrites = isFinal && p.predictTransfer(p.newest.omittedBytes) >= minFollowedBlackout; isFinal && !p.followsWrites {
 			m.phase = migrationDeferred
 		} else {
 			m.beginRound(c)
@@ -177,8 +181,12 @@ func (m *migration) planNextRound(c *Coordinator) {
 func (m *migration) beginRound(c *Coordinator) {
 	m.phase, m.precopy.copied = migrationPrecopying, m.precopy.newest
 	m.precopy.roundCount++
-	c.runStep(m, []string{m.source}, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{IsUrgent: m.isDirect()}}})
+	step := &workerpb.Precopy{IsUrgent: m.isRoundUrgent(), FollowsWrites: m.precopy.followsWrites}
+	c.runStep(m, []string{m.source}, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: step}})
 }
+
+// isRoundUrgent reports whether the current round takes the whole link. What a round that follows the writes leaves unsent stops the job.
+func (m *migration) isRoundUrgent() bool { return m.isDirect() || m.precopy.followsWrites }
 
 // beginProbe measures the path of the blackout. A round's own rate would not do: it is paced, it
 // passes two disks, and it sends nothing of a rank that rewrites all its memory.

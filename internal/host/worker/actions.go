@@ -157,7 +157,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.ProbeSource:
 		return j.probeSource(current, command.GetProbe(), result)
 	case sequencer.CopyMemory:
-		return j.copyMemory(current, result)
+		return j.copyMemory(current, command.GetPrecopy(), result)
 	case sequencer.PreloadRanks, sequencer.LoadRanks:
 		return j.receiveRanks(current, command.GetReceive(), result)
 	case sequencer.PlaceRanks:

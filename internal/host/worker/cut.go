@@ -82,7 +82,7 @@ func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.R
 		if current.isCut() {
 			return nil
 		}
-		return exportFinalImage(ctx, current, series, result)
+		return exportImage(ctx, current, series, result)
 	})
 	if err == nil && !current.isCut() {
 		err = j.exportVolume(current, true, result)
@@ -110,6 +110,7 @@ func (j *job) saveImages(current *operation, step *workerpb.Save, result *worker
 			}
 		}
 		saver.startImage(j.formatVM(index), step.Plan.RankReplicas[index], write, func(image *gangpb.SavedImage) {
+			series.images.setHolders(step.Plan.Addresses[step.Plan.RankReplicas[index]].GetControl())
 			result.Images = append(result.Images, series.describeImage(image))
 		})
 	}

@@ -32,6 +32,8 @@ type imageSeries struct {
 	baseIsLocal bool
 	snapshot    Snapshot
 	streamTo    string
+	// holderAddresses names the other stores that had the base, or an ancestor of it, when that was saved. baseMu guards it.
+	holderAddresses []string
 
 	mu     sync.Mutex
 	writer *store.Writer
@@ -60,10 +62,17 @@ func (s *imageSeries) fork(rank Rank) (forked *imageSeries, err error) {
 	defer s.baseMu.Unlock()
 	rank.ForkBase()
 	forked = newImageSeries(s.store, s.jobID)
+	forked.holderAddresses = s.holderAddresses
 	if s.base != nil {
 		forked.base, err = s.base.Reopen()
 	}
 	return forked, err
+}
+
+func (s *imageSeries) setHolders(addresses ...string) {
+	s.baseMu.Lock()
+	defer s.baseMu.Unlock()
+	s.holderAddresses = addresses
 }
 
 func (s *imageSeries) getWriter(ctx context.Context) (*store.Writer, error) {

@@ -45,7 +45,7 @@ func (j *job) scanMemory(current *operation, step *workerpb.Scan, result *worker
 			return j.wrapRankError(m.index, err)
 		}
 		if mover, ok := m.Rank.(DirectMover); ok && step.IsDirect {
-			mover.DeferMemory()
+			mover.DeferMemory(len(images.holderAddresses) > 0) // The source has no CPU time to read its own copy.
 		}
 		current.series[m.index] = &rankSeries{index: m.index, images: images, destinationAddress: step.DestinationAddresses[position]}
 	}
@@ -65,9 +65,12 @@ func (j *job) scanMemory(current *operation, step *workerpb.Scan, result *worker
 	})
 }
 
-func (j *job) copyMemory(current *operation, result *workerpb.Result) error {
+func (j *job) copyMemory(current *operation, step *workerpb.Precopy, result *workerpb.Result) error {
 	tasks, ctx := errgroup.WithContext(current.ctx)
 	for index, series := range current.series {
+		if follower, ok := series.images.snapshot.(WriteFollower); ok && step.GetFollowsWrites() {
+			follower.FollowWrites()
+		}
 		tasks.Go(func() error { return j.wrapRankError(index, exportImage(ctx, current, series, result)) })
 	}
 	if err := tasks.Wait(); err != nil {
@@ -81,33 +84,29 @@ func (j *job) deferCollection(current *operation) {
 	current.update(func() { current.cleanups = append(current.cleanups, j.config.Store.DeferCollection()) })
 }
 
-// exportImage writes a rank's pending snapshot to the local store and to the destination's.
+// exportImage writes a rank's pending snapshot to the local store and to the destination's. The destination reads
+// most of the changed memory straight from the VM, through the image's overlay.
 func exportImage(ctx context.Context, current *operation, series *rankSeries, result *workerpb.Result) error {
 	if series.images.snapshot == nil {
 		return fmt.Errorf("operation %d has no snapshot to copy", current.number)
 	}
+	partial, isPartial := series.images.snapshot.(PartialSnapshot)
 	storedBytes, err := series.images.writeSnapshot(ctx, series.destinationAddress)
 	if err != nil {
 		return err
 	}
+	described := series.describeImage(series.images.describeBase())
+	described.BaseAddresses = series.images.holderAddresses
 	current.update(func() {
+		if isPartial {
+			overlay, byteCount := partial.GetOverlay()
+			current.cleanups = append(current.cleanups, series.images.base.ServeOverlay(overlay))
+			if len(current.movingRanks) > 0 { // The ranks are frozen.
+				storedBytes += byteCount
+			}
+		}
 		result.StoredBytes += storedBytes
-		result.Images = append(result.Images, series.describeImage(series.images.describeBase()))
-	})
-	return nil
-}
-
-// exportFinalImage is exportImage for a frozen rank, whose destination reads most of the changed
-// memory straight from the VM.
-func exportFinalImage(ctx context.Context, current *operation, series *rankSeries, result *workerpb.Result) error {
-	partial, isPartial := series.images.snapshot.(PartialSnapshot)
-	if err := exportImage(ctx, current, series, result); err != nil || !isPartial {
-		return err
-	}
-	overlay, byteCount := partial.GetOverlay()
-	current.update(func() {
-		current.cleanups = append(current.cleanups, series.images.base.ServeOverlay(overlay))
-		result.StoredBytes += byteCount
+		result.Images = append(result.Images, described)
 	})
 	return nil
 }
@@ -128,7 +127,7 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 	tasks.Go(func() error { return j.receiveVolume(ctx, current, step.Images, sourceAddress) })
 	for _, image := range step.Images {
 		tasks.Go(func() error {
-			return j.wrapRankError(int(image.Rank), j.receiveRank(ctx, current, image, sourceAddress, step.Final))
+			return j.wrapRankError(int(image.Rank), j.receiveRank(ctx, current, image, sourceAddress, step))
 		})
 	}
 	if err := tasks.Wait(); err != nil {
@@ -139,8 +138,8 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 	return nil
 }
 
-func (j *job) receiveRank(ctx context.Context, current *operation, image *workerpb.RankImage, sourceAddress string, final bool) (err error) {
-	index := int(image.Rank)
+func (j *job) receiveRank(ctx context.Context, current *operation, image *workerpb.RankImage, sourceAddress string, step *workerpb.Receive) (err error) {
+	index, final := int(image.Rank), step.Final
 	var m *member
 	current.update(func() { m = current.arriving[index] })
 	if m == nil {
@@ -150,7 +149,14 @@ func (j *job) receiveRank(ctx context.Context, current *operation, image *worker
 		current.update(func() { current.arriving[index] = m })
 	}
 	m.deliveredSignal = image.Image.SignalSequence
-	opened, err := j.config.Store.OpenImage(ctx, j.id, image.Image.Reference, []string{sourceAddress})
+	var holders []string
+	if m.images.base == nil {
+		// The first image has the pages of the last checkpoint. The source is usually the host with the least CPU time.
+		ownAddress := step.Job.Addresses[j.config.Name].GetControl()
+		holders = slices.DeleteFunc(slices.Clone(image.BaseAddresses), func(address string) bool { return address == ownAddress })
+		m.images.setHolders(holders...)
+	}
+	opened, err := j.config.Store.OpenMovingImage(ctx, j.id, image.Image.Reference, sourceAddress, holders)
 	if err != nil {
 		return err
 	}

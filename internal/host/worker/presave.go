@@ -64,7 +64,9 @@ func (j *job) presaveImages(current *operation, step *workerpb.Presave, result *
 	saver := j.newSaver(current, step.Plan, step.ReplicaTimeout.AsDuration(), result)
 	for index, series := range current.series {
 		if series.images.snapshot != nil {
-			saver.start(j.formatVM(index), series.images, step.Plan.RankReplicas[index], func(*gangpb.SavedImage) {})
+			saver.start(j.formatVM(index), series.images, step.Plan.RankReplicas[index], func(*gangpb.SavedImage) {
+				series.images.setHolders(step.Plan.Addresses[step.Plan.RankReplicas[index]].GetControl())
+			})
 		}
 	}
 	return saver.tasks.Wait()

@@ -112,7 +112,14 @@ type HaltObserver interface {
 // DirectMover is a Rank that can move without a pre-copy of its memory.
 type DirectMover interface {
 	// DeferMemory follows ForkBase. It makes Precopy leave out all that the overlay of the last snapshot can carry.
-	DeferMemory()
+	// With keepsBase, it keeps the pages that the base has.
+	DeferMemory(keepsBase bool)
+}
+
+// WriteFollower is a PartialSnapshot from Precopy whose overlay is a sparse.Feed.
+type WriteFollower interface {
+	// FollowWrites extends the feed to the memory that keeps changing.
+	FollowWrites()
 }
 
 // Snapshot is state captured at a cut. After WriteTo or instead of it, exactly one of Accept and
@@ -143,8 +150,9 @@ type HostFileUser interface {
 
 // PartialSnapshot is a Snapshot of a moving rank that may leave memory out of its image.
 type PartialSnapshot interface {
-	// GetOverlay returns that memory, which is valid until the rank resumes, and its size.
+	// GetOverlay returns that memory, and the size of the part that is left to the blackout. That of a frozen
+	// rank is valid until the rank resumes.
 	GetOverlay() (overlay sparse.Overlay, byteCount uint64)
-	// GetCopiedBytes returns the size of the memory that WriteTo writes.
+	// GetCopiedBytes returns the size of the memory that WriteTo writes, or that a feed lists.
 	GetCopiedBytes() uint64
 }

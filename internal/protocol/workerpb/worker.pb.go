@@ -1153,7 +1153,9 @@ func (x *Presave) GetReplicaTimeout() *durationpb.Duration {
 type Precopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The transfer is not paced, as in a blackout.
-	IsUrgent      bool `protobuf:"varint,1,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,1,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
+	// The next Receive also reads the memory that keeps changing, in the order of its writes, and ends when the ranks should freeze.
+	FollowsWrites bool `protobuf:"varint,2,opt,name=follows_writes,json=followsWrites" json:"follows_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,6 +1193,13 @@ func (*Precopy) Descriptor() ([]byte, []int) {
 func (x *Precopy) GetIsUrgent() bool {
 	if x != nil {
 		return x.IsUrgent
+	}
+	return false
+}
+
+func (x *Precopy) GetFollowsWrites() bool {
+	if x != nil {
+		return x.FollowsWrites
 	}
 	return false
 }
@@ -2128,7 +2137,9 @@ type RankImage struct {
 	Rank  uint32                 `protobuf:"varint,1,opt,name=rank" json:"rank,omitempty"`
 	Image *gangpb.SavedImage     `protobuf:"bytes,2,opt,name=image" json:"image,omitempty"`
 	// In a migration of all of a host's ranks, one of them takes the host's part of the job directory along.
-	Volume        *MovingVolume `protobuf:"bytes,70,opt,name=volume" json:"volume,omitempty"`
+	Volume *MovingVolume `protobuf:"bytes,70,opt,name=volume" json:"volume,omitempty"`
+	// In a migration: the stores, besides the source's, that probably have the pages of the rank's last checkpoint.
+	BaseAddresses []string `protobuf:"bytes,90,rep,name=base_addresses,json=baseAddresses" json:"base_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2180,6 +2191,13 @@ func (x *RankImage) GetImage() *gangpb.SavedImage {
 func (x *RankImage) GetVolume() *MovingVolume {
 	if x != nil {
 		return x.Volume
+	}
+	return nil
+}
+
+func (x *RankImage) GetBaseAddresses() []string {
+	if x != nil {
+		return x.BaseAddresses
 	}
 	return nil
 }
@@ -3025,9 +3043,10 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x06Finish\"z\n" +
 	"\aPresave\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12B\n" +
-	"\x0freplica_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"&\n" +
+	"\x0freplica_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"M\n" +
 	"\aPrecopy\x12\x1b\n" +
-	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"\xa7\x01\n" +
+	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12%\n" +
+	"\x0efollows_writes\x18\x02 \x01(\bR\rfollowsWrites\"\xa7\x01\n" +
 	"\x05Probe\x12%\n" +
 	"\x0esource_address\x18\x01 \x01(\tR\rsourceAddress\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x12\x1b\n" +
@@ -3100,11 +3119,12 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\rprepare_times\x18\x1e \x01(\v2\x15.gang.v1.PrepareTimesR\fprepareTimes\x1a7\n" +
 	"\tPidsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xa7\x01\n" +
 	"\tRankImage\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12)\n" +
 	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\x124\n" +
-	"\x06volume\x18F \x01(\v2\x1c.gang.worker.v1.MovingVolumeR\x06volume\"h\n" +
+	"\x06volume\x18F \x01(\v2\x1c.gang.worker.v1.MovingVolumeR\x06volume\x12%\n" +
+	"\x0ebase_addresses\x18Z \x03(\tR\rbaseAddresses\"h\n" +
 	"\fMovingVolume\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12:\n" +
 	"\tcommitted\x18\x02 \x01(\v2\x1c.gang.worker.v1.VolumeCopiesR\tcommitted\"J\n" +

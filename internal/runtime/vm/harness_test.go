@@ -270,29 +270,38 @@ func (r *rank) migrate(whileRunning func()) bool {
 		return false
 	}
 	check(r.t, err)
+	snapshot.FollowWrites()
 	r.accept(snapshot, writer)
-	check(r.t, restoration.Load(r.ctx, r.image, nil))
+	check(r.t, restoration.Load(r.ctx, imageWithFeed{r.image, snapshot}, nil))
 	whileRunning()
 	previous := r.image
 	frozen, snapshot := r.freezeAndSaveWith((*Frozen).SnapshotForMigration)
 	if frozen == nil {
 		return false
 	}
-	type imageWithOverlay struct {
-		sparse.Reader
-		sparse.Overlay
-	}
-	check(r.t, restoration.Load(r.ctx, imageWithOverlay{r.image, snapshot}, listChanges(r.t, previous, r.image)))
+	check(r.t, restoration.Load(r.ctx, imageWithFeed{r.image, snapshot}, listChanges(r.t, previous, r.image)))
 	r.vm.Kill()
 	r.finishRestore(restoration)
 	return true
+}
+
+type imageWithFeed struct {
+	sparse.Reader
+	sparse.Feed
+}
+
+// moveWithFeed is migrate with a series of its own, so that large mappings go from process to process.
+func (r *rank) moveWithFeed(whileRunning func()) bool {
+	r.t.Helper()
+	r.vm.ForkBase()
+	return r.migrate(whileRunning)
 }
 
 // moveDirectly is migrate with all large mappings left to the overlay.
 func (r *rank) moveDirectly(whileRunning func()) bool {
 	r.t.Helper()
 	r.vm.ForkBase()
-	r.vm.DeferMemory()
+	r.vm.DeferMemory(true)
 	return r.migrate(whileRunning)
 }
 

@@ -36,21 +36,23 @@ func (vm *VM) ForkEmptyBase() {
 }
 
 // DeferMemory makes each Precopy of the current migration leave out all large anonymous mappings, so that the
-// overlay of SnapshotForMigration carries them from process to process.
-func (vm *VM) DeferMemory() {
+// overlay of SnapshotForMigration carries them from process to process. With keepsBase, the pages that equal
+// the base of the migration stay in its images, for a destination that can read them from another host.
+func (vm *VM) DeferMemory(keepsBase bool) {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
-	vm.defersMemory = true
+	vm.defersMemory, vm.keepsBase = true, keepsBase
 }
 
 // Precopy captures the memory and the layout of a running VM, so that Restoration.Load can do most
 // of its work before the VM is frozen. The image cannot be resumed. It omits the memory that keeps
-// changing. WriteTo reads the other pages from the running VM, and must get the same writer.
+// changing. After ForkBase, the snapshot is a sparse.Feed of the other changed pages of large mappings. WriteTo reads the
+// rest from the running VM, and must get the same writer.
 // The VM stops for a moment, without any copying.
 func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
-	return vm.captureRunning(ctx, writer, memory.Options{Series: vm.migrationSeries, DefersPages: vm.defersMemory})
+	return vm.captureRunning(ctx, writer, memory.Options{Series: vm.migrationSeries, DefersPages: vm.defersMemory, KeepsCleanPages: vm.keepsBase})
 }
 
 // Presave is Precopy in the series of Snapshot, which then has less to copy while the VM is frozen.

@@ -236,7 +236,7 @@ func (r *Restoration) loadProcesses(ctx context.Context, image sparse.Reader, ch
 		}
 	}
 	if r.state.IsPrecopy {
-		return nil
+		return r.loadFeeds(ctx, image)
 	}
 	for _, p := range r.restorers {
 		p.vdso = p.getMemoryOwner().vdso

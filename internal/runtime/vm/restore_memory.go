@@ -25,6 +25,8 @@ type addressSpace struct {
 	templates []*vmpb.Mapping // of a sharingPlan
 	// held is where the pages come from, in the image from which they were loaded.
 	held pageSources
+	// delivered holds the omitted pages that it has from a feed, and that every later image has confirmed.
+	delivered []sparse.Extent
 }
 
 func isPrivateMapping(mapping *vmpb.Mapping) bool {
@@ -58,11 +60,13 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 		return err
 	}
 	allocated := intersectExtents(decodeExtents(p.loaded.GetOmittedPages()), keptSet)
+	p.delivered = intersectExtents(intersectExtents(p.delivered, allocated), decodeExtents(p.saved.DeliveredPages))
 	p.loaded, p.templates, p.held = p.saved, nil, listPageSources(p.saved).removeAddresses(omitted)
 	if r.state.IsPrecopy {
 		// Loading the omitted pages, holes too, allocates them before the blackout.
 		return p.loadPrecopiedPages(ctx, image, pages.unite(pageSources{p.saved.Region: subtractExtents(omitted, allocated)}))
 	}
+	omitted = subtractExtents(omitted, p.delivered)
 	if err := p.loadPages(ctx, image, pages); err != nil {
 		return err
 	}

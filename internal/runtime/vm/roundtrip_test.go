@@ -44,6 +44,10 @@ func TestOutputEqualsUndisturbedRun(t *testing.T) {
 			r.restart()
 		},
 		"migrate": func(r *rank, advance func()) { r.migrate(advance) },
+		"move with a feed": func(r *rank, advance func()) {
+			r.moveWithFeed(advance)
+			r.restart()
+		},
 		"direct move": func(r *rank, advance func()) {
 			r.checkpoint()
 			r.moveDirectly(advance)
@@ -80,7 +84,8 @@ func TestOutputEqualsUndisturbedRun(t *testing.T) {
 func disturbUntilExit(r *rank, maxPause time.Duration) int {
 	random := rand.New(rand.NewPCG(1, 2))
 	pause := func() { time.Sleep(time.Duration(random.Int64N(int64(maxPause)))) }
-	operations := []func() bool{r.restart, r.checkpoint, func() bool { return r.migrate(pause) }, func() bool { return r.moveDirectly(pause) }}
+	operations := []func() bool{r.restart, r.checkpoint, func() bool { return r.migrate(pause) }, func() bool { return r.moveDirectly(pause) },
+		func() bool { return r.moveWithFeed(pause) }}
 	count := 0
 	for pause(); operations[count%len(operations)](); pause() {
 		count++

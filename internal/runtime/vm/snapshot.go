@@ -99,7 +99,7 @@ func (s *Snapshot) GetOverlayBytes() (total uint64) {
 	return total
 }
 
-// ReadOverlay implements sparse.Overlay for a snapshot from SnapshotForMigration.
+// ReadOverlay implements sparse.Overlay for a snapshot from SnapshotForMigration or Precopy.
 func (s *Snapshot) ReadOverlay(ctx context.Context, extents []sparse.Extent, buffer []byte) error {
 	for _, pages := range s.pages {
 		if len(extents) > 0 && computeOverlap(pages.GetRegion(), extents[0]).Length > 0 {
@@ -306,6 +306,7 @@ func (c *capture) capturePages(ctx context.Context, options memory.Options) erro
 func (c *capture) addPages(p *capturedProcess, pages *memory.Snapshot) {
 	c.snapshot.pages, c.snapshot.pageOwners = append(c.snapshot.pages, pages), append(c.snapshot.pageOwners, p.saved)
 	p.saved.PrivatePages = encodeExtents(pages.ListPrivatePages())
+	p.saved.DeliveredPages, p.saved.HasFeed = encodeExtents(pages.ListDeliveredPages()), pages.HasFeed()
 	p.saved.StablePages = encodeExtents(pages.ListStablePages())
 	if !c.snapshot.state.IsPrecopy {
 		p.saved.GuardRegions = encodeExtents(pages.ListGuardRegions())

@@ -150,6 +150,8 @@ type VM struct {
 	migrationSeries memory.Series
 	// defersMemory is set from DeferMemory until the next ForkBase.
 	defersMemory bool
+	// keepsBase is the argument of DeferMemory.
+	keepsBase bool
 
 	identities      identityState
 	hostPathTracker hostPathTracker

@@ -68,3 +68,14 @@ type Overlay interface {
 	// region, and are len(buffer) bytes long together.
 	ReadOverlay(ctx context.Context, extents []Extent, buffer []byte) error
 }
+
+// MaxFeedExtentCount limits one result of Feed.ListFeedBatch.
+const MaxFeedExtentCount = 2048
+
+// Feed is the Overlay of a process that is still running. It says which pages to read when.
+type Feed interface {
+	Overlay
+	// ListFeedBatch returns sorted extents, relative to the start of region, or none at the end of that region's feed.
+	// index counts a region's batches from 0. A call may be repeated, and may wait for the process.
+	ListFeedBatch(ctx context.Context, region int, index uint32) ([]Extent, error)
+}

@@ -36,6 +36,8 @@ type sourceSet struct {
 	sources          []source
 	isAwaited        atomic.Bool
 	usesExtraSources bool
+	// fallback, unless it is nil, has every block, and is asked after the sources that have not failed.
+	fallback source
 
 	mu           sync.Mutex
 	requestCount int
@@ -50,7 +52,9 @@ func (s *sourceSet) listByPreference(extra ...source) []source {
 	sources := slices.Concat(s.sources, extra)
 	for index := range sources {
 		candidate := sources[(s.requestCount+index)%len(sources)]
-		if time.Since(s.failureTimes[candidate]) < sourcePenalty {
+		if candidate == s.fallback {
+			failed = slices.Insert(failed, 0, candidate)
+		} else if time.Since(s.failureTimes[candidate]) < sourcePenalty {
 			failed = append(failed, candidate)
 		} else {
 			healthy = append(healthy, candidate)
@@ -239,7 +243,9 @@ func (i *Image) completeDownload(ctx context.Context, d *download, sources []sou
 			if len(d.missing) == 0 || ctx.Err() != nil {
 				return d.wrapContextError(ctx)
 			}
-			i.sources.recordFailure(candidate)
+			if err != nil || i.sources.fallback == nil {
+				i.sources.recordFailure(candidate)
+			}
 			if err != nil {
 				unanswered, failures = append(unanswered, candidate), append(failures, err)
 			}

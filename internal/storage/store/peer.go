@@ -30,13 +30,17 @@ func (p peer) newRequest(class pacing.Class) *storepb.Request {
 
 // call sends a request with send, and reads the response's payload into a prefix of buffer, which it returns.
 func (p peer) call(ctx context.Context, send func(*connection) error, buffer []byte, timeout time.Duration) (received []byte, err error) {
-	var response storepb.Response
+	return p.exchange(ctx, send, &storepb.Response{}, buffer, timeout)
+}
+
+// exchange is call for a caller that needs the response.
+func (p peer) exchange(ctx context.Context, send func(*connection) error, response *storepb.Response, buffer []byte, timeout time.Duration) (received []byte, err error) {
 	err = p.lineage.store.pool.runExchange(ctx, p.address, timeout, func(c *connection) error {
 		if err := send(c); err != nil {
 			return err
 		}
 		for {
-			if received, err = receiveFrame(c.reader, &response, buffer); err != nil || !response.GetIsPending() {
+			if received, err = receiveFrame(c.reader, response, buffer); err != nil || !response.GetIsPending() {
 				return err
 			}
 		}
@@ -44,7 +48,7 @@ func (p peer) call(ctx context.Context, send func(*connection) error, buffer []b
 	if err != nil {
 		return nil, err
 	}
-	return received, p.decodeError(&response)
+	return received, p.decodeError(response)
 }
 
 // read is call for a request without a payload.

@@ -77,6 +77,7 @@ func (s *Store) serveRequest(c *connection) error {
 		defer context.AfterFunc(disk, c.close)()
 	}
 	var responsePayload []byte
+	var feedBatch []*storepb.Extent
 	switch {
 	case request.GetProtocolVersion() != protocolVersion:
 		err = fmt.Errorf("protocol version %d, expected %d: %w", request.GetProtocolVersion(), protocolVersion, ErrInvalid)
@@ -88,6 +89,8 @@ func (s *Store) serveRequest(c *connection) error {
 		stopKeepalives = c.startKeepalives()
 	case request.GetGetOverlay() != nil:
 		responsePayload, err = s.selectReadServer(&request).serveGetOverlay(&request, buffer)
+	case request.GetListFeedBatch() != nil:
+		feedBatch, err = s.selectReadServer(&request).serveListFeedBatch(&request)
 	case request.GetPut() != nil:
 		err = s.servePut(&request, buffer, payload)
 	case request.GetPin() != nil:
@@ -97,6 +100,7 @@ func (s *Store) serveRequest(c *connection) error {
 		err = fmt.Errorf("unexpected operation %T: %w", request.GetOperation(), ErrInvalid)
 	}
 	response := encodeError(err)
+	response.Extents = feedBatch
 	frame, err := s.config.Pacer.Admit(s.ctx, s.defaultTransfers[class], request.GetReplyAddress(), len(responsePayload))
 	if err != nil {
 		return err

@@ -13,8 +13,10 @@ import (
 // to those of a live snapshot.
 func (s *Snapshot) ListOmittedPages() []sparse.Extent { return slices.Clone(s.omitted) }
 
-// CountOmittedBytes returns the size of the omitted pages and of those that Options.DefersPages left out.
-func (s *Snapshot) CountOmittedBytes() uint64 { return s.omitted.countBytes() + s.deferredBytes }
+// CountOmittedBytes returns the size of the omitted pages that no feed carries, and of those that Options.DefersPages left out.
+func (s *Snapshot) CountOmittedBytes() uint64 {
+	return s.omitted.countBytes() - s.delivered.countBytes() - s.pendingBytes + s.deferredBytes
+}
 
 // omitIfRewritten omits a batch of a live snapshot that has mostly been written again since the capture,
 // because its copy would be stale at once. Samples cannot tell that of memory that is swept slowly.
@@ -38,7 +40,7 @@ func (s *Snapshot) omitIfRewritten(pages pageSet) bool {
 func (s *Snapshot) GetRegion() sparse.Extent { return s.tracker.region }
 
 // ReadOverlay implements sparse.Overlay for the omitted pages, which it reads from the process. It
-// may be called concurrently, and after Accept, for as long as the process stays frozen.
+// may be called concurrently, and after Accept, for as long as the process stays frozen. With a feed, it may run.
 func (s *Snapshot) ReadOverlay(_ context.Context, extents []sparse.Extent, buffer []byte) error {
 	pages := make(pageSet, len(extents))
 	for index, extent := range extents {
@@ -47,7 +49,9 @@ func (s *Snapshot) ReadOverlay(_ context.Context, extents []sparse.Extent, buffe
 			return fmt.Errorf("read overlay: the image range %#x-%#x is not omitted", extent.Offset, extent.End())
 		}
 	}
-	if err := readPages(s.tracker.pid, s.access, pages, buffer); err != nil {
+	if s.feed != nil {
+		s.readFedPages(pages, buffer)
+	} else if err := readPages(s.tracker.pid, s.access, pages, buffer); err != nil {
 		return fmt.Errorf("read omitted pages of PID %d: %w", s.tracker.pid, err)
 	}
 	return nil

@@ -107,6 +107,15 @@ func (s pageSet) split(alignment uint64) iter.Seq[sparse.Extent] {
 	}
 }
 
+// takePrefix returns the first maxBytes of the set, rounded up to whole pages.
+func (s pageSet) takePrefix(maxBytes uint64) (prefix pageSet) {
+	for rest := (maxBytes + pageSize - 1) / pageSize * pageSize; rest > 0 && len(s) > 0; s = s[1:] {
+		prefix.add(sparse.Extent{Offset: s[0].Offset, Length: min(s[0].Length, rest)})
+		rest -= min(s[0].Length, rest)
+	}
+	return prefix
+}
+
 // getBounds returns the smallest extent that covers the set, which must not be empty.
 func (s pageSet) getBounds() sparse.Extent { return newExtent(s[0].Offset, s[len(s)-1].End()) }
 

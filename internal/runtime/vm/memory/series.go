@@ -21,6 +21,8 @@ const (
 type base struct {
 	clean pageSet // See the package comment.
 	saved pageSet // The pages that the image may hold.
+	// delivered and pending hold the pages that a feed has listed, and those that it still may (feed.go).
+	delivered, pending pageSet
 	// outstanding is the snapshot that is neither accepted nor discarded, or nil.
 	outstanding *Snapshot
 }
@@ -47,7 +49,7 @@ func (t *Tracker) reduceCleanLocked(reduce func(pageSet) pageSet) {
 	t.reductionCount++
 	for index := range t.bases {
 		b := &t.bases[index]
-		b.clean = reduce(b.clean)
+		b.clean, b.delivered, b.pending = reduce(b.clean), reduce(b.delivered), reduce(b.pending)
 		if b.outstanding != nil {
 			b.outstanding.clean = reduce(b.outstanding.clean)
 		}

@@ -29,6 +29,10 @@ type Snapshot struct {
 	isFinished   bool
 	// deferredBytes is the size of the pages that Options.DefersPages left out.
 	deferredBytes uint64
+	// feed is nil unless the snapshot is a live one of MigrationSeries. It has pendingBytes to list.
+	feed         *feed
+	pendingBytes uint64
+	delivered    pageSet
 	// liveSpace is set if WriteTo reads the pages from the running process.
 	liveSpace *addressSpace
 	// clean becomes that of the base. Tracker.mu guards it.
@@ -43,15 +47,20 @@ type Snapshot struct {
 }
 
 // readLivePages gives zeros for the pages that are gone, also because the process has exited or called execve.
-func (s *Snapshot) readLivePages(pages pageSet, buffer []byte) error {
-	if s.liveSpace.readPages(pages, buffer) == nil {
-		return nil
+func (s *addressSpace) readLivePages(pages pageSet, buffer []byte) (missing pageSet, err error) {
+	if s.readPages(pages, buffer) == nil {
+		return nil, nil
 	}
-	missing, err := s.liveSpace.readRemainingPages(pages, buffer)
-	if err != nil && errors.Is(s.liveSpace.checkAlive(), unix.ESRCH) {
-		missing, err = pages, nil
+	missing, err = s.readRemainingPages(pages, buffer)
+	if err != nil && errors.Is(s.checkAlive(), unix.ESRCH) {
 		clear(buffer)
+		return pages, nil
 	}
+	return missing, err
+}
+
+func (s *Snapshot) readLivePages(pages pageSet, buffer []byte) error {
+	missing, err := s.liveSpace.readLivePages(pages, buffer)
 	s.liveMu.Lock()
 	defer s.liveMu.Unlock()
 	s.missing = s.missing.union(missing)
@@ -106,9 +115,9 @@ func (s *Snapshot) finish(isAccepted bool) {
 	}
 }
 
-// GetChangedBytes returns the size of the copied pages. It includes untracked pages that did not
-// change.
-func (s *Snapshot) GetChangedBytes() uint64 { return s.changedBytes }
+// GetChangedBytes returns the size of the copied pages, and of those that the feed would list without FollowWrites.
+// It includes untracked pages that did not change.
+func (s *Snapshot) GetChangedBytes() uint64 { return s.changedBytes + s.pendingBytes }
 
 // ListStablePages returns the addresses of memory that changed little between checkpoints.
 func (s *Snapshot) ListStablePages() []sparse.Extent { return slices.Clone(s.stable) }

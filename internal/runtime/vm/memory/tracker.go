@@ -23,7 +23,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -55,11 +54,13 @@ type Options struct {
 	Overflow sparse.Writer
 	// OmitsPages is for a migration. A Live capture then leaves out the memory that would change again
 	// before the process is frozen, and a capture of a frozen process all changed pages of large
-	// anonymous mappings, which Snapshot.ReadOverlay supplies.
+	// anonymous mappings, which Snapshot.ReadOverlay supplies. In MigrationSeries, a Live capture also has a feed.
 	OmitsPages bool
 	// DefersPages makes a Live capture with OmitsPages treat the pages that the last capture can omit as
 	// unpopulated, and protect nothing. The last capture then omits them all, changed or not.
 	DefersPages bool
+	// KeepsCleanPages exempts from DefersPages the pages that equal the base image.
+	KeepsCleanPages bool
 	// IsPresave makes a Live capture with OmitsPages leave out all that has changed since the previous capture, which may
 	// have been discarded. The image keeps the older contents of those pages.
 	IsPresave bool
@@ -213,6 +214,9 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 	}
 	omittable := pages.populated.intersect(large).subtract(pages.private).subtract(space.access.shared)
 	var deferredBytes uint64
+	if options.DefersPages && options.KeepsCleanPages {
+		omittable = omittable.subtract(previous.clean)
+	}
 	if options.DefersPages {
 		pages.populated, deferredBytes = pages.populated.subtract(omittable), omittable.countBytes()
 	}
@@ -226,17 +230,19 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 		snapshot.omitted = changed.intersect(omittable)
 	}
 	if options.OmitsPages && options.Live {
-		now := time.Now()
 		tracked := t.policy.listChunks(func(c chunk) bool { return c.mode == chunkIsTracked })
 		if options.IsPresave {
 			tracked = tracked.subtract(pages.rewritten)
 		}
 		snapshot.omittable, snapshot.omitted = snapshot.omitted.intersect(tracked), snapshot.omitted.subtract(tracked)
+		if options.Series == MigrationSeries && !options.DefersPages {
+			t.planFeedLocked(snapshot, mappings, options.Freeze)
+		}
 		if !options.IsPresave { // Their older contents would only occupy the link.
-			rewritten := t.policy.listChunks(func(c chunk) bool { return c.isRewritten(now) })
-			snapshot.removed = snapshot.removed.union(snapshot.omitted.intersect(rewritten))
+			snapshot.removed = snapshot.removed.union(snapshot.omitted)
 		}
 	}
+	snapshot.delivered = previous.delivered.intersect(snapshot.omitted)
 	copied := changed.subtract(snapshot.omitted)
 	snapshot.clean, snapshot.changedBytes = pages.populated, copied.countBytes()
 	for _, batchPages := range copied.splitIntoBatches(blockSize) {

@@ -386,6 +386,10 @@ type Process struct {
 	PrivatePages []*Extent `protobuf:"bytes,10,rep,name=private_pages,json=privatePages,proto3" json:"private_pages,omitempty"`
 	// Pages that the image of a migration lacks. The overlay of its last image supplies them.
 	OmittedPages []*Extent `protobuf:"bytes,28,rep,name=omitted_pages,json=omittedPages,proto3" json:"omitted_pages,omitempty"`
+	// The omitted pages that have not changed since the feed of an earlier image listed them.
+	DeliveredPages []*Extent `protobuf:"bytes,300,rep,name=delivered_pages,json=deliveredPages,proto3" json:"delivered_pages,omitempty"`
+	// The overlay of this precopy is a sparse.Feed for the process's region.
+	HasFeed bool `protobuf:"varint,301,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
 	// Memory that changed little between checkpoints. A restore tracks its writes from the start.
 	StablePages []*Extent `protobuf:"bytes,40,rep,name=stable_pages,json=stablePages,proto3" json:"stable_pages,omitempty"`
 	// Pages that region lacks, because the process shares them with an earlier one after a fork.
@@ -543,6 +547,20 @@ func (x *Process) GetOmittedPages() []*Extent {
 		return x.OmittedPages
 	}
 	return nil
+}
+
+func (x *Process) GetDeliveredPages() []*Extent {
+	if x != nil {
+		return x.DeliveredPages
+	}
+	return nil
+}
+
+func (x *Process) GetHasFeed() bool {
+	if x != nil {
+		return x.HasFeed
+	}
+	return false
 }
 
 func (x *Process) GetStablePages() []*Extent {
@@ -3372,7 +3390,7 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"\fis_migration\x18\xc8\x01 \x01(\bR\visMigration\x1a`\n" +
 	"\x18NamespaceIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.gang.vm.v1.FileIdentityR\x05value:\x028\x01\"\x9b\x0f\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.gang.vm.v1.FileIdentityR\x05value:\x028\x01\"\xf5\x0f\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
@@ -3389,7 +3407,9 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"\bmappings\x18\t \x03(\v2\x13.gang.vm.v1.MappingR\bmappings\x127\n" +
 	"\rprivate_pages\x18\n" +
 	" \x03(\v2\x12.gang.vm.v1.ExtentR\fprivatePages\x127\n" +
-	"\romitted_pages\x18\x1c \x03(\v2\x12.gang.vm.v1.ExtentR\fomittedPages\x125\n" +
+	"\romitted_pages\x18\x1c \x03(\v2\x12.gang.vm.v1.ExtentR\fomittedPages\x12<\n" +
+	"\x0fdelivered_pages\x18\xac\x02 \x03(\v2\x12.gang.vm.v1.ExtentR\x0edeliveredPages\x12\x1a\n" +
+	"\bhas_feed\x18\xad\x02 \x01(\bR\ahasFeed\x125\n" +
 	"\fstable_pages\x18( \x03(\v2\x12.gang.vm.v1.ExtentR\vstablePages\x12@\n" +
 	"\x0eborrowed_pages\x18F \x03(\v2\x19.gang.vm.v1.BorrowedPagesR\rborrowedPages\x127\n" +
 	"\rguard_regions\x18G \x03(\v2\x12.gang.vm.v1.ExtentR\fguardRegions\x12*\n" +
@@ -3761,57 +3781,58 @@ var file_internal_runtime_vm_vmpb_state_proto_depIdxs = []int32{
 	12, // 9: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
 	10, // 10: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
 	10, // 11: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
-	10, // 12: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
-	11, // 13: gang.vm.v1.Process.borrowed_pages:type_name -> gang.vm.v1.BorrowedPages
-	10, // 14: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
-	13, // 15: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
-	13, // 16: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	24, // 17: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
-	5,  // 18: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
-	8,  // 19: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
-	7,  // 20: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
-	7,  // 21: gang.vm.v1.Process.children_cpu_time:type_name -> gang.vm.v1.CPUTime
-	36, // 22: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
-	7,  // 23: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
-	6,  // 24: gang.vm.v1.Thread.attributes:type_name -> gang.vm.v1.ThreadAttributes
-	37, // 25: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
-	9,  // 26: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
-	10, // 27: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
-	13, // 28: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
-	0,  // 29: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
-	14, // 30: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
-	16, // 31: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
-	16, // 32: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
-	16, // 33: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
-	38, // 34: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
-	16, // 35: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
-	21, // 36: gang.vm.v1.Inode.extended_attributes:type_name -> gang.vm.v1.ExtendedAttribute
-	13, // 37: gang.vm.v1.JobPipe.file:type_name -> gang.vm.v1.File
-	19, // 38: gang.vm.v1.JobPipe.buffer:type_name -> gang.vm.v1.Inode
-	1,  // 39: gang.vm.v1.HostPath.kind:type_name -> gang.vm.v1.HostPath.Kind
-	25, // 40: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	26, // 41: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	2,  // 42: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	27, // 43: gang.vm.v1.EpollEntry.readiness:type_name -> gang.vm.v1.StreamReadiness
-	16, // 44: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
-	18, // 45: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
-	13, // 46: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	29, // 47: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	31, // 48: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	32, // 49: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	33, // 50: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	34, // 51: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	30, // 52: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	39, // 53: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	40, // 54: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	41, // 55: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	9,  // 56: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	16, // 57: gang.vm.v1.State.NamespaceIdentitiesEntry.value:type_name -> gang.vm.v1.FileIdentity
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	10, // 12: gang.vm.v1.Process.delivered_pages:type_name -> gang.vm.v1.Extent
+	10, // 13: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
+	11, // 14: gang.vm.v1.Process.borrowed_pages:type_name -> gang.vm.v1.BorrowedPages
+	10, // 15: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
+	13, // 16: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
+	13, // 17: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
+	24, // 18: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	5,  // 19: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
+	8,  // 20: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
+	7,  // 21: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
+	7,  // 22: gang.vm.v1.Process.children_cpu_time:type_name -> gang.vm.v1.CPUTime
+	36, // 23: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
+	7,  // 24: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
+	6,  // 25: gang.vm.v1.Thread.attributes:type_name -> gang.vm.v1.ThreadAttributes
+	37, // 26: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
+	9,  // 27: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
+	10, // 28: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
+	13, // 29: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
+	0,  // 30: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
+	14, // 31: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
+	16, // 32: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
+	16, // 33: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
+	16, // 34: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
+	38, // 35: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
+	16, // 36: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
+	21, // 37: gang.vm.v1.Inode.extended_attributes:type_name -> gang.vm.v1.ExtendedAttribute
+	13, // 38: gang.vm.v1.JobPipe.file:type_name -> gang.vm.v1.File
+	19, // 39: gang.vm.v1.JobPipe.buffer:type_name -> gang.vm.v1.Inode
+	1,  // 40: gang.vm.v1.HostPath.kind:type_name -> gang.vm.v1.HostPath.Kind
+	25, // 41: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	26, // 42: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	2,  // 43: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	27, // 44: gang.vm.v1.EpollEntry.readiness:type_name -> gang.vm.v1.StreamReadiness
+	16, // 45: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
+	18, // 46: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
+	13, // 47: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	29, // 48: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	31, // 49: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	32, // 50: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	33, // 51: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	34, // 52: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	30, // 53: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	39, // 54: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	40, // 55: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	41, // 56: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	9,  // 57: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	16, // 58: gang.vm.v1.State.NamespaceIdentitiesEntry.value:type_name -> gang.vm.v1.FileIdentity
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_runtime_vm_vmpb_state_proto_init() }

@@ -93,6 +93,7 @@ type Request struct {
 	//	*Request_Pin
 	//	*Request_DemandResult
 	//	*Request_GetOverlay
+	//	*Request_ListFeedBatch
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -215,6 +216,15 @@ func (x *Request) GetGetOverlay() *GetOverlay {
 	return nil
 }
 
+func (x *Request) GetListFeedBatch() *ListFeedBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListFeedBatch); ok {
+			return x.ListFeedBatch
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -239,6 +249,10 @@ type Request_GetOverlay struct {
 	GetOverlay *GetOverlay `protobuf:"bytes,8,opt,name=get_overlay,json=getOverlay,proto3,oneof"`
 }
 
+type Request_ListFeedBatch struct {
+	ListFeedBatch *ListFeedBatch `protobuf:"bytes,30,opt,name=list_feed_batch,json=listFeedBatch,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Operation() {}
 
 func (*Request_Put) isRequest_Operation() {}
@@ -248,6 +262,8 @@ func (*Request_Pin) isRequest_Operation() {}
 func (*Request_DemandResult) isRequest_Operation() {}
 
 func (*Request_GetOverlay) isRequest_Operation() {}
+
+func (*Request_ListFeedBatch) isRequest_Operation() {}
 
 // Get reads blocks. The response's payload has one page per block, with zeros for a block that is
 // missing or damaged. It is empty if that applies to all of them.
@@ -350,6 +366,67 @@ func (x *GetOverlay) GetExtents() []*Extent {
 	return nil
 }
 
+// ListFeedBatch calls that method of an overlay that is a sparse.Feed. The response has the extents.
+type ListFeedBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reference     []byte                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Region        uint32                 `protobuf:"varint,2,opt,name=region,proto3" json:"region,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFeedBatch) Reset() {
+	*x = ListFeedBatch{}
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFeedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFeedBatch) ProtoMessage() {}
+
+func (x *ListFeedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFeedBatch.ProtoReflect.Descriptor instead.
+func (*ListFeedBatch) Descriptor() ([]byte, []int) {
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListFeedBatch) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *ListFeedBatch) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *ListFeedBatch) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Extent is a byte range of an image.
 type Extent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +438,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +450,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +463,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Extent) GetOffset() uint64 {
@@ -419,7 +496,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +508,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +521,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Put) GetRuns() []*PageRun {
@@ -487,7 +564,7 @@ type PageRun struct {
 
 func (x *PageRun) Reset() {
 	*x = PageRun{}
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +576,7 @@ func (x *PageRun) String() string {
 func (*PageRun) ProtoMessage() {}
 
 func (x *PageRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +589,7 @@ func (x *PageRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRun.ProtoReflect.Descriptor instead.
 func (*PageRun) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PageRun) GetSegmentId() uint64 {
@@ -549,7 +626,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +638,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +651,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pin) GetReference() []byte {
@@ -612,7 +689,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +701,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +714,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Demand) GetId() uint64 {
@@ -671,7 +748,7 @@ type DemandResult struct {
 
 func (x *DemandResult) Reset() {
 	*x = DemandResult{}
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +760,7 @@ func (x *DemandResult) String() string {
 func (*DemandResult) ProtoMessage() {}
 
 func (x *DemandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +773,7 @@ func (x *DemandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandResult.ProtoReflect.Descriptor instead.
 func (*DemandResult) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DemandResult) GetId() uint64 {
@@ -715,14 +792,16 @@ type Response struct {
 	StoreId string  `protobuf:"bytes,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Demand  *Demand `protobuf:"bytes,4,opt,name=demand,proto3" json:"demand,omitempty"`
 	// The request is still arriving, or waits for the disk or the link. Another response follows.
-	IsPending     bool `protobuf:"varint,5,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	IsPending bool `protobuf:"varint,5,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// Set in the response to a ListFeedBatch.
+	Extents       []*Extent `protobuf:"bytes,30,rep,name=extents,proto3" json:"extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +813,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +826,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetStatus() Status {
@@ -785,6 +864,13 @@ func (x *Response) GetIsPending() bool {
 	return false
 }
 
+func (x *Response) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
 type Generation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -795,7 +881,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +893,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +906,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Generation) GetIncarnation() uint64 {
@@ -850,7 +936,7 @@ type PinRecord struct {
 
 func (x *PinRecord) Reset() {
 	*x = PinRecord{}
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +948,7 @@ func (x *PinRecord) String() string {
 func (*PinRecord) ProtoMessage() {}
 
 func (x *PinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_storage_store_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +961,7 @@ func (x *PinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRecord.ProtoReflect.Descriptor instead.
 func (*PinRecord) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_store_storepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinRecord) GetFloor() *Generation {
@@ -903,7 +989,7 @@ var File_internal_storage_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_storage_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"*internal/storage/store/storepb/store.proto\x12\rgang.store.v1\"\xbd\x03\n" +
+	"*internal/storage/store/storepb/store.proto\x12\rgang.store.v1\"\x85\x04\n" +
 	"\aRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x1d\n" +
@@ -917,14 +1003,19 @@ const file_internal_storage_store_storepb_store_proto_rawDesc = "" +
 	"\x03pin\x18\x06 \x01(\v2\x12.gang.store.v1.PinH\x00R\x03pin\x12B\n" +
 	"\rdemand_result\x18\a \x01(\v2\x1b.gang.store.v1.DemandResultH\x00R\fdemandResult\x12<\n" +
 	"\vget_overlay\x18\b \x01(\v2\x19.gang.store.v1.GetOverlayH\x00R\n" +
-	"getOverlayB\v\n" +
+	"getOverlay\x12F\n" +
+	"\x0flist_feed_batch\x18\x1e \x01(\v2\x1c.gang.store.v1.ListFeedBatchH\x00R\rlistFeedBatchB\v\n" +
 	"\toperation\"#\n" +
 	"\x03Get\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocksJ\x04\b\x02\x10\x03\"[\n" +
 	"\n" +
 	"GetOverlay\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12/\n" +
-	"\aextents\x18\x02 \x03(\v2\x15.gang.store.v1.ExtentR\aextents\"8\n" +
+	"\aextents\x18\x02 \x03(\v2\x15.gang.store.v1.ExtentR\aextents\"[\n" +
+	"\rListFeedBatch\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\fR\treference\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\rR\x06region\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"8\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\"\xaf\x01\n" +
@@ -953,14 +1044,15 @@ const file_internal_storage_store_storepb_store_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
 	"totalBytes\"\x1e\n" +
 	"\fDemandResult\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xc7\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xf8\x01\n" +
 	"\bResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.gang.store.v1.StatusR\x06status\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\tR\astoreId\x12-\n" +
 	"\x06demand\x18\x04 \x01(\v2\x15.gang.store.v1.DemandR\x06demand\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x05 \x01(\bR\tisPending\"L\n" +
+	"is_pending\x18\x05 \x01(\bR\tisPending\x12/\n" +
+	"\aextents\x18\x1e \x03(\v2\x15.gang.store.v1.ExtentR\aextents\"L\n" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
@@ -989,42 +1081,45 @@ func file_internal_storage_store_storepb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_store_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_storage_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_storage_store_storepb_store_proto_goTypes = []any{
-	(Status)(0),          // 0: gang.store.v1.Status
-	(*Request)(nil),      // 1: gang.store.v1.Request
-	(*Get)(nil),          // 2: gang.store.v1.Get
-	(*GetOverlay)(nil),   // 3: gang.store.v1.GetOverlay
-	(*Extent)(nil),       // 4: gang.store.v1.Extent
-	(*Put)(nil),          // 5: gang.store.v1.Put
-	(*PageRun)(nil),      // 6: gang.store.v1.PageRun
-	(*Pin)(nil),          // 7: gang.store.v1.Pin
-	(*Demand)(nil),       // 8: gang.store.v1.Demand
-	(*DemandResult)(nil), // 9: gang.store.v1.DemandResult
-	(*Response)(nil),     // 10: gang.store.v1.Response
-	(*Generation)(nil),   // 11: gang.store.v1.Generation
-	(*PinRecord)(nil),    // 12: gang.store.v1.PinRecord
+	(Status)(0),           // 0: gang.store.v1.Status
+	(*Request)(nil),       // 1: gang.store.v1.Request
+	(*Get)(nil),           // 2: gang.store.v1.Get
+	(*GetOverlay)(nil),    // 3: gang.store.v1.GetOverlay
+	(*ListFeedBatch)(nil), // 4: gang.store.v1.ListFeedBatch
+	(*Extent)(nil),        // 5: gang.store.v1.Extent
+	(*Put)(nil),           // 6: gang.store.v1.Put
+	(*PageRun)(nil),       // 7: gang.store.v1.PageRun
+	(*Pin)(nil),           // 8: gang.store.v1.Pin
+	(*Demand)(nil),        // 9: gang.store.v1.Demand
+	(*DemandResult)(nil),  // 10: gang.store.v1.DemandResult
+	(*Response)(nil),      // 11: gang.store.v1.Response
+	(*Generation)(nil),    // 12: gang.store.v1.Generation
+	(*PinRecord)(nil),     // 13: gang.store.v1.PinRecord
 }
 var file_internal_storage_store_storepb_store_proto_depIdxs = []int32{
 	2,  // 0: gang.store.v1.Request.get:type_name -> gang.store.v1.Get
-	5,  // 1: gang.store.v1.Request.put:type_name -> gang.store.v1.Put
-	7,  // 2: gang.store.v1.Request.pin:type_name -> gang.store.v1.Pin
-	9,  // 3: gang.store.v1.Request.demand_result:type_name -> gang.store.v1.DemandResult
+	6,  // 1: gang.store.v1.Request.put:type_name -> gang.store.v1.Put
+	8,  // 2: gang.store.v1.Request.pin:type_name -> gang.store.v1.Pin
+	10, // 3: gang.store.v1.Request.demand_result:type_name -> gang.store.v1.DemandResult
 	3,  // 4: gang.store.v1.Request.get_overlay:type_name -> gang.store.v1.GetOverlay
-	4,  // 5: gang.store.v1.GetOverlay.extents:type_name -> gang.store.v1.Extent
-	6,  // 6: gang.store.v1.Put.runs:type_name -> gang.store.v1.PageRun
-	11, // 7: gang.store.v1.Pin.generation:type_name -> gang.store.v1.Generation
-	11, // 8: gang.store.v1.Pin.first_generation:type_name -> gang.store.v1.Generation
-	0,  // 9: gang.store.v1.Response.status:type_name -> gang.store.v1.Status
-	8,  // 10: gang.store.v1.Response.demand:type_name -> gang.store.v1.Demand
-	11, // 11: gang.store.v1.PinRecord.floor:type_name -> gang.store.v1.Generation
-	7,  // 12: gang.store.v1.PinRecord.pins:type_name -> gang.store.v1.Pin
-	6,  // 13: gang.store.v1.PinRecord.retained_runs:type_name -> gang.store.v1.PageRun
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 5: gang.store.v1.Request.list_feed_batch:type_name -> gang.store.v1.ListFeedBatch
+	5,  // 6: gang.store.v1.GetOverlay.extents:type_name -> gang.store.v1.Extent
+	7,  // 7: gang.store.v1.Put.runs:type_name -> gang.store.v1.PageRun
+	12, // 8: gang.store.v1.Pin.generation:type_name -> gang.store.v1.Generation
+	12, // 9: gang.store.v1.Pin.first_generation:type_name -> gang.store.v1.Generation
+	0,  // 10: gang.store.v1.Response.status:type_name -> gang.store.v1.Status
+	9,  // 11: gang.store.v1.Response.demand:type_name -> gang.store.v1.Demand
+	5,  // 12: gang.store.v1.Response.extents:type_name -> gang.store.v1.Extent
+	12, // 13: gang.store.v1.PinRecord.floor:type_name -> gang.store.v1.Generation
+	8,  // 14: gang.store.v1.PinRecord.pins:type_name -> gang.store.v1.Pin
+	7,  // 15: gang.store.v1.PinRecord.retained_runs:type_name -> gang.store.v1.PageRun
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_store_storepb_store_proto_init() }
@@ -1038,15 +1133,16 @@ func file_internal_storage_store_storepb_store_proto_init() {
 		(*Request_Pin)(nil),
 		(*Request_DemandResult)(nil),
 		(*Request_GetOverlay)(nil),
+		(*Request_ListFeedBatch)(nil),
 	}
-	file_internal_storage_store_storepb_store_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_storage_store_storepb_store_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_store_storepb_store_proto_rawDesc), len(file_internal_storage_store_storepb_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
