@@ -8,6 +8,7 @@ The README's known issues give the trigger, effect and test of each expected fai
 |---|---|
 | An uploaded root, or a run directory outside a live base, that the host replaces | Its mount point is the host's own directory entry, so the mount detaches. That is detected, and the job restarts: [roots](roots.md) |
 | `pipe-keeps-rolled-back-number` | A pipe cannot be both prompt and exact. The exact default was built, and stalled programs that wait for a line: [the options](redirected-output.md#the-default-for-a-pipe) |
+| `removed-directory-hides-arrival` | A publication or a fetch of the earlier checkpoint can still create the job's own directory there, so every directory of that name is hidden. The transfer's origin mark could tell them apart, but it follows the `mkdir`, and NFS 3 has none. Showing a directory once it has an entry that is not the job's would still hide an empty one. Neither was built |
 | Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
 | [static-blocked-vfork-fails-job](blocked-vfork.md), `held-named-pipe-fails-job` | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
 | A reset of a stream between ranks restarts the job | Linux discards its unsent bytes: [resumable connections](resumable-connections.md) |
@@ -21,7 +22,7 @@ These are in addition to the README's list. Most are known only from reading the
 |---|---|
 | Job directory | A call can wait for a server with a storage error until the job restarts |
 | Named pipes | A restart within the 10 s of a pipe between VMs forgets the earlier opens. A pipe that appears later in a host tree is writable |
-| Live bases | After the host replaces a root, a write can get `EROFS` for 1 s, and `..` needs no search permission: [why](live-base.md#what-linux-does-not-allow). If the job removes a directory that a checkpoint has and the base does not have yet, it cannot tell its own output from another's directory of that name, and hides both |
+| Live bases | After the host replaces a root, a write can get `EROFS` for 1 s, and `..` needs no search permission: [why](live-base.md#what-linux-does-not-allow) |
 | Processes | Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. A background process that waits without end for a lock holds the job. A killed agent can stay in state `D` until another starts |
 | Steps | A static `mpirun` is not replaced. Each slot fetches the whole PMI table, so a step's start sends a quadratic number of bytes. A small step can overtake a waiting one without limit |
 | Outages | A stream whose receive window was full can stay idle for as long as the outage lasted. Before Linux 6.15, an agent that stalls for 3 s in an outage can cost a restart. The standby fetches no job directory for a lost coordinator. An overloaded host can be evicted although it is healthy |
