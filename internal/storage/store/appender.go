@@ -60,9 +60,27 @@ func newAppender(l *lineage, streamAddress string, class pacing.Class) *appender
 
 // appendPages stores the pages of data with the given indexes, and returns their addresses.
 func (a *appender) appendPages(ctx context.Context, data []byte, indexes []int) ([]address, error) {
-	addresses := make([]address, len(indexes))
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return a.appendPagesLocked(ctx, data, indexes)
+}
+
+// appendBatch is appendPages for pages that share no batch with others.
+func (a *appender) appendBatch(ctx context.Context, data []byte, indexes []int) ([]address, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.flushLocked(ctx); err != nil {
+		return nil, err
+	}
+	addresses, err := a.appendPagesLocked(ctx, data, indexes)
+	if err != nil {
+		return nil, err
+	}
+	return addresses, a.flushLocked(ctx)
+}
+
+func (a *appender) appendPagesLocked(ctx context.Context, data []byte, indexes []int) ([]address, error) {
+	addresses := make([]address, len(indexes))
 	for i, index := range indexes {
 		if a.buffer == nil {
 			a.buffer = getBatchBuffer()

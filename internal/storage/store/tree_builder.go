@@ -18,6 +18,9 @@ type treeBuilder struct {
 
 // buildTree stores the remaining nodes and returns the root.
 func (w *Writer) buildTree(ctx context.Context) (block, error) {
+	if err := w.deferred.store(ctx, w.appender.appendPages); err != nil {
+		return block{}, err
+	}
 	builder := treeBuilder{writer: w, base: w.base.getTree(ctx), cleared: mergeRanges(w.cleared)}
 	leaves := slices.SortedFunc(maps.Values(w.leaves), func(a, b *leafChange) int { return cmp.Compare(a.firstPage, b.firstPage) })
 	return builder.build(ctx, topSpan, builder.base.root, leaves)
@@ -65,11 +68,26 @@ func (b *treeBuilder) checkCleared(top block) (isAffected, isCovered bool) {
 	return true, b.cleared[index].first <= top.firstPage && top.getEndPage() <= b.cleared[index].end
 }
 
-// storeNode returns the topmost block within target. It stores a node only if there are several
-// children and they differ from those of the base.
+// storeNode returns the topmost block within target, and stores it if it is a new node.
 func (w *Writer) storeNode(ctx context.Context, target span, children *node, baseTop block, baseChildren *node) (block, error) {
+	var page [pageSize]byte
+	top, isNew := encodeTop(page[:], target, children, baseTop, baseChildren)
+	if !isNew {
+		return top, nil
+	}
+	addresses, err := w.appender.appendPages(ctx, page[:], []int{0})
+	if err != nil {
+		return block{}, err
+	}
+	top.address = addresses[0]
+	return top, nil
+}
+
+// encodeTop returns the topmost block within target. That is a new node only if there are several children and they
+// differ from those of the base. page then holds the node, and top lacks its address.
+func encodeTop(page []byte, target span, children *node, baseTop block, baseChildren *node) (top block, isNew bool) {
 	if *children == *baseChildren {
-		return baseTop, nil
+		return baseTop, false
 	}
 	top, lastChild := block{span: target}, block{}
 	for _, child := range children {
@@ -79,14 +97,9 @@ func (w *Writer) storeNode(ctx context.Context, target span, children *node, bas
 		}
 	}
 	if lastChild.dataPageCount == top.dataPageCount {
-		return lastChild, nil
+		return lastChild, false
 	}
-	var page [pageSize]byte
-	children.encode(page[:])
-	addresses, err := w.appender.appendPages(ctx, page[:], []int{0})
-	if err != nil {
-		return block{}, err
-	}
-	top.address, top.hash = addresses[0], hashNode(page[:])
-	return top, nil
+	children.encode(page)
+	top.hash = hashNode(page)
+	return top, true
 }

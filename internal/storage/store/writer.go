@@ -38,6 +38,8 @@ type Writer struct {
 	mu      sync.Mutex
 	leaves  map[uint64]*leafChange // By first page.
 	cleared []pageRange
+	// deferred holds the nodes of sealed leaves.
+	deferred nodeGroup
 }
 
 var _ sparse.Writer = (*Writer)(nil)
@@ -162,8 +164,12 @@ func (w *Writer) writeLeafPages(ctx context.Context, base tree, firstPage uint64
 	children := new(node)
 	sealed.applyTo(children)
 	sealed.pages = nil
-	sealed.top, err = w.storeNode(ctx, leaf, children, baseTop, baseChildren)
-	return err
+	var page [pageSize]byte
+	var isNew bool
+	if sealed.top, isNew = encodeTop(page[:], leaf, children, baseTop, baseChildren); !isNew {
+		return nil
+	}
+	return w.deferNode(ctx, &sealed.top, page[:])
 }
 
 // storePages returns the blocks for the pages of data that are not zero. It stores those that
@@ -270,7 +276,7 @@ func (w *Writer) Abort() {
 }
 
 func (w *Writer) closeLocked(isAborted bool) {
-	w.isClosed, w.leaves, w.cleared = true, nil, nil
+	w.isClosed, w.leaves, w.cleared, w.deferred = true, nil, nil, nodeGroup{}
 	w.appender.release(isAborted)
 	w.base.Close()
 }
