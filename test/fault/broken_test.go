@@ -45,6 +45,18 @@ var defects = []defect{
 		i.allowRestartsOn(i.hosts...)
 	}, PromiseOutput, nil},
 
+	{"direct writes store zeros", []mutation.Substitution{
+		{File: "internal/storage/store/vfs/os.go", Old: "length, err = f.WriteAt(data, offset)", New: "length, err = f.WriteAt(make([]byte, len(data)), offset)"},
+		// An early first cut could leave every image too small for direct writes.
+		{File: "internal/storage/store/segment.go", Old: "len(runs) == 1 && len(data) >= minWritebackBytes", New: "len(runs) == 1"},
+		// A scrub would abort every checkpoint, and the held job would wait for the test's timeout.
+		{File: "internal/storage/store/pin.go", Old: "own.scrub(ctx)", New: "error(nil)"},
+	}, func(i *injection) {
+		i.requestOperation(OperationCheckpoint)
+		i.cutPower(i.listNodes()...)
+		i.allowRestartsOn(i.hosts...)
+	}, PromiseOutput, nil},
+
 	{"drop in-flight bytes", []mutation.Substitution{
 		{File: "internal/runtime/vnet/capture.go", Old: "counters.CapturedBytes = uint64(len(saved.Inbound))", New: "counters.CapturedBytes, saved.Inbound = uint64(len(saved.Inbound)), nil"},
 	}, func(i *injection) {

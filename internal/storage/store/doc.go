@@ -21,6 +21,6 @@
 //   - A pin is recorded only after all blocks of its complete root are synced.
 //   - A sweep frees no block that is reachable from a pin, an open image or a writer.
 //
-// Lock order: lineage.sweepMu or lineage.syncMu, then lineage.gate, lineage.writeMu, Store.mu, job.saveMu,
+// Lock order: lineage.sweepMu, lineage.syncMu or lineage.directMu, then lineage.gate, lineage.writeMu, Store.mu, job.saveMu,
 // job.createMu and job.mu. None is held during network I/O.
 package store

@@ -41,7 +41,11 @@ type lineage struct {
 
 	sweepMu sync.Mutex // Serializes sweeps.
 	syncMu  sync.Mutex // Serializes syncs.
-	writeMu sync.Mutex // Serializes writes, which would each occupy a thread to wait for the inode lock.
+	// writeMu serializes writes, which would each occupy a thread to wait for the inode lock. It also keeps a
+	// buffered write from dirtying a large folio that a direct write must invalidate.
+	writeMu sync.Mutex
+	// directMu queues direct writes, so that other writes and sweeps wait for at most one of them.
+	directMu sync.Mutex
 	// gate is held shared to access segments and update present, and exclusively to free pages.
 	gate sync.RWMutex
 	// writeCount counts the writes in progress.

@@ -101,8 +101,14 @@ func readUnlessHole(file vfs.File, data []byte, offset int64) (length int, err e
 	return file.ReadAt(data, offset)
 }
 
-// writeSegments stores data at runs, without a sync. It blocks while too much data is dirty.
+// writeSegments stores data at runs, without a sync. It blocks while too much data is dirty. A large batch that
+// would be evicted bypasses the page cache, if the file system allows that (journal/save-cost.md).
 func (l *lineage) writeSegments(runs []pageRun, data []byte, policy cachePolicy) error {
+	if len(runs) == 1 && len(data) >= minWritebackBytes && policy.exemptNodes(data) == evictPages {
+		if err := l.writeDirect(runs, data); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
 	err := l.writeToCache(runs, data)
 	if err == nil {
 		l.store.writeback.add(l, runs, data, policy)
@@ -112,10 +118,32 @@ func (l *lineage) writeSegments(runs []pageRun, data []byte, policy cachePolicy)
 
 // writeToCache is writeSegments that leaves the writeback to the kernel or to the next sync.
 func (l *lineage) writeToCache(runs []pageRun, data []byte) error {
+	return l.writeIfSpaceRemains(runs, data, allocateAndWrite)
+}
+
+// writeDirect is writeSegments past the page cache.
+func (l *lineage) writeDirect(runs []pageRun, data []byte) error {
+	l.directMu.Lock()
+	defer l.directMu.Unlock()
+	return l.writeIfSpaceRemains(runs, data, vfs.File.WriteDirect)
+}
+
+// rangeWriter writes data to file at offset.
+type rangeWriter func(file vfs.File, data []byte, offset int64) (length int, err error)
+
+func allocateAndWrite(file vfs.File, data []byte, offset int64) (length int, err error) {
+	if len(data) >= minWritebackBytes {
+		// Delayed allocation, page by page, takes a third of the CPU time of a write on ext4.
+		_ = file.Allocate(offset, int64(len(data))) // The write reports a full disk.
+	}
+	return file.WriteAt(data, offset)
+}
+
+func (l *lineage) writeIfSpaceRemains(runs []pageRun, data []byte, write rangeWriter) error {
 	defer l.store.pendingBytes.Add(-int64(len(data)))
 	err := l.store.checkSpace(uint64(l.store.pendingBytes.Add(int64(len(data)))))
 	if err == nil {
-		err = classifyWriteError(l.writeRuns(runs, data))
+		err = classifyWriteError(l.writeRuns(runs, data, write))
 	}
 	if errors.Is(err, ErrDiskFull) {
 		l.store.recordDiskFull()
@@ -123,7 +151,7 @@ func (l *lineage) writeToCache(runs []pageRun, data []byte) error {
 	return err
 }
 
-func (l *lineage) writeRuns(runs []pageRun, data []byte) error {
+func (l *lineage) writeRuns(runs []pageRun, data []byte, write rangeWriter) error {
 	l.gate.RLock()
 	defer l.gate.RUnlock()
 	l.writeCount.Add(1)
@@ -138,7 +166,9 @@ func (l *lineage) writeRuns(runs []pageRun, data []byte) error {
 			}
 			files[run.segmentID] = file
 		}
-		length, err := l.writeRun(files[run.segmentID], run, data)
+		l.writeMu.Lock()
+		length, err := write(files[run.segmentID], data[:run.getLength()], run.getOffset())
+		l.writeMu.Unlock()
 		l.recordWritten(pageRun{run.address, uint64(length) / pageSize})
 		if err != nil {
 			return err
@@ -146,16 +176,6 @@ func (l *lineage) writeRuns(runs []pageRun, data []byte) error {
 		data = data[length:]
 	}
 	return nil
-}
-
-func (l *lineage) writeRun(file vfs.File, run pageRun, data []byte) (length int, err error) {
-	l.writeMu.Lock()
-	defer l.writeMu.Unlock()
-	if run.getLength() >= minWritebackBytes {
-		// Delayed allocation, page by page, takes a third of the CPU time of a write on ext4.
-		_ = file.Allocate(run.getOffset(), run.getLength()) // The write reports a full disk.
-	}
-	return file.WriteAt(data[:run.getLength()], run.getOffset())
 }
 
 func (l *lineage) recordWritten(run pageRun) {

@@ -8,12 +8,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/storage/pacing"
-	"github.com/gang-cluster/gang/internal/storage/store/vfs"
 	"github.com/gang-cluster/gang/internal/storage/store/vfs/vfstest"
 )
 
@@ -152,50 +150,5 @@ func BenchmarkCoder(b *testing.B) {
 	b.SetBytes(batchSize)
 	for b.Loop() {
 		new(batchCoder).encode(buffer, data)
-	}
-}
-
-// cacheRecorder counts the bytes that leave the page cache and return to it.
-type cacheRecorder struct {
-	vfs.FS
-	evictedBytes, prefetchedBytes atomic.Int64
-}
-
-func (r *cacheRecorder) Open(path string) (vfs.File, error) {
-	file, err := r.FS.Open(path)
-	return recordedFile{file, r}, err
-}
-
-type recordedFile struct {
-	vfs.File
-	recorder *cacheRecorder
-}
-
-func (f recordedFile) Evict(offset, length int64) error {
-	f.recorder.evictedBytes.Add(length)
-	return f.File.Evict(offset, length)
-}
-
-func (f recordedFile) Prefetch(offset, length int64) error {
-	f.recorder.prefetchedBytes.Add(length)
-	return f.File.Prefetch(offset, length)
-}
-
-func TestSaveLeavesOnlyNodesInThePageCacheAndPrecopyAll(t *testing.T) {
-	const excessBytes = 32 * mebibyte
-	data := generateData(newRandom(1), maxDirtyBytes+excessBytes)
-	for _, class := range []pacing.Class{pacing.Save, pacing.Precopy} {
-		disks := []*cacheRecorder{{FS: vfs.OS{}}, {FS: vfs.OS{}}}
-		primary, replica := startHostOn(t, disks[0], t.TempDir()), startHostOn(t, disks[1], t.TempDir())
-		v, err := primary.tryWrite(pacing.WithClass(t.Context(), class), version{}, replica.address, change{data: data})
-		checkNoError(t, err)
-		for _, disk := range disks {
-			evictedBytes, prefetchedBytes := disk.evictedBytes.Load(), disk.prefetchedBytes.Load()
-			isEvicted := evictedBytes >= excessBytes/2 && prefetchedBytes > evictedBytes/(2*fanout) && prefetchedBytes < evictedBytes/(fanout/2)
-			if class == pacing.Save && !isEvicted || class == pacing.Precopy && evictedBytes > 0 {
-				t.Errorf("class %d evicted %d bytes and prefetched %d", class, evictedBytes, prefetchedBytes)
-			}
-		}
-		checkContents(t, replica.open(t, v.GetReference()), v.model)
 	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"sync"
 
 	"github.com/gang-cluster/gang/internal/storage/store/vfs"
@@ -23,6 +22,16 @@ type cachePolicy bool
 // and allocating it takes most of the CPU time of a save (journal/background-transfers.md).
 const evictPages cachePolicy = true
 
+// exemptNodes returns the policy for a batch of data. Nodes stay, because each save, pin and sweep reads them.
+func (p cachePolicy) exemptNodes(data []byte) cachePolicy {
+	for offset := 0; p == evictPages && offset < len(data); offset += pageSize {
+		if bytes.HasPrefix(data[offset:], []byte(nodeMagic)) {
+			return !evictPages
+		}
+	}
+	return p
+}
+
 // dirtyRange is a range of a segment file that encloses dirtyBytes of written data.
 type dirtyRange struct {
 	fs          vfs.FS
@@ -30,8 +39,6 @@ type dirtyRange struct {
 	offset, end int64
 	dirtyBytes  int64
 	policy      cachePolicy
-	// nodeOffsets locates the nodes of a range that is evicted. Pins and sweeps read them one by one.
-	nodeOffsets []int64
 }
 
 // finishWriteback waits for the disk, and then applies the range's policy.
@@ -39,9 +46,6 @@ func (r dirtyRange) finishWriteback(file vfs.File, offset, length int64) error {
 	err := file.WaitForWriteback(offset, length)
 	if err == nil && r.policy == evictPages {
 		err = file.Evict(offset, length)
-		for _, nodeOffset := range r.nodeOffsets {
-			err = errors.Join(err, file.Prefetch(nodeOffset, pageSize))
-		}
 	}
 	return err
 }
@@ -64,6 +68,7 @@ type writebackQueue struct {
 // add starts the writeback of runs, which hold data, and waits for the oldest ranges that exceed maxDirtyBytes.
 func (q *writebackQueue) add(l *lineage, runs []pageRun, data []byte, policy cachePolicy) {
 	bySegment := map[uint64]dirtyRange{}
+	policy = policy.exemptNodes(data)
 	for _, run := range runs {
 		r, exists := bySegment[run.segmentID]
 		if !exists {
@@ -71,12 +76,7 @@ func (q *writebackQueue) add(l *lineage, runs []pageRun, data []byte, policy cac
 		}
 		r.offset, r.end = min(r.offset, run.getOffset()), max(r.end, run.getOffset()+run.getLength())
 		r.dirtyBytes += run.getLength()
-		for index := range int(run.pageCount) {
-			if policy == evictPages && bytes.HasPrefix(getPage(data, index), []byte(nodeMagic)) {
-				r.nodeOffsets = append(r.nodeOffsets, run.getOffset()+int64(index)*pageSize)
-			}
-		}
-		bySegment[run.segmentID], data = r, data[run.getLength():]
+		bySegment[run.segmentID] = r
 	}
 	for _, r := range bySegment {
 		limitBytes := int64(2 * maxDirtyBytes)

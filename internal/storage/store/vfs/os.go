@@ -88,6 +88,17 @@ func (f osFile) Sync() error {
 	return wrapError("fdatasync", f.Name(), unix.Fdatasync(f.descriptor))
 }
 
+func (f osFile) WriteDirect(data []byte, offset int64) (length int, err error) {
+	if _, err = unix.FcntlInt(uintptr(f.descriptor), unix.F_SETFL, unix.O_DIRECT); err == nil {
+		length, err = f.WriteAt(data, offset)
+		_, _ = unix.FcntlInt(uintptr(f.descriptor), unix.F_SETFL, 0) // Clearing the flag cannot be refused.
+	}
+	if length == 0 && errors.Is(err, unix.EINVAL) {
+		return 0, wrapError("write directly to", f.Name(), errors.ErrUnsupported)
+	}
+	return length, err
+}
+
 func (f osFile) Allocate(offset, length int64) error {
 	return wrapError("allocate", f.Name(), unix.Fallocate(f.descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, length))
 }
@@ -104,10 +115,6 @@ func (f osFile) DropCache() error { return f.Evict(0, 0) }
 
 func (f osFile) Evict(offset, length int64) error {
 	return wrapError("drop cache of", f.Name(), unix.Fadvise(f.descriptor, offset, length, unix.FADV_DONTNEED))
-}
-
-func (f osFile) Prefetch(offset, length int64) error {
-	return wrapError("prefetch", f.Name(), unix.Fadvise(f.descriptor, offset, length, unix.FADV_WILLNEED))
 }
 
 func (f osFile) PunchHole(offset, length int64) error {

@@ -35,6 +35,9 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
+	// WriteDirect is WriteAt past the page cache. It waits for the disk, but implies no durability. It writes
+	// nothing and returns errors.ErrUnsupported if the file system refuses that, or the alignment of the arguments.
+	WriteDirect(data []byte, offset int64) (length int, err error)
 	// Allocate reserves the disk space of a range without changing the file's size or contents.
 	Allocate(offset, length int64) error
 	// StartWriteback starts writing a range to the disk. It implies no durability.
@@ -45,8 +48,6 @@ type File interface {
 	DropCache() error
 	// Evict is DropCache for a range.
 	Evict(offset, length int64) error
-	// Prefetch starts reading a range into the page cache.
-	Prefetch(offset, length int64) error
 	// PunchHole frees a range, which then reads as zeros.
 	PunchHole(offset, length int64) error
 	// SeekData returns the first allocated offset at or after offset, or io.EOF.

@@ -318,6 +318,9 @@ func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
 	return length, err
 }
 
+// WriteDirect leaves the data in the disk's volatile cache, so it too needs a Sync.
+func (f *file) WriteDirect(data []byte, offset int64) (int, error) { return f.WriteAt(data, offset) }
+
 func (f *file) Close() error {
 	return f.fs.run("", f.path, func() error {
 		f.fs.statistics.OpenFileCount--
@@ -338,8 +341,6 @@ func (*file) StartWriteback(_, _ int64) error   { return nil }
 func (*file) WaitForWriteback(_, _ int64) error { return nil }
 
 func (*file) Evict(_, _ int64) error { return nil }
-
-func (*file) Prefetch(_, _ int64) error { return nil }
 
 // DropCache discards the changes whose writeback has failed, as Linux does.
 func (f *file) DropCache() error {
