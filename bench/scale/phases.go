@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -27,6 +28,8 @@ const faultDelay = 200 * time.Millisecond
 type benchmark struct {
 	cluster
 	jobIDs []string
+	// savingJobIDs save during the next fault: the first job, and those on the newest selected rack.
+	savingJobIDs []string
 	// lostHostCount is the number of hosts that were killed.
 	lostHostCount int
 }
@@ -93,6 +96,7 @@ func (b *benchmark) measureLaunch(ctx context.Context) error {
 	if err := submissions.Wait(); err != nil {
 		return err
 	}
+	b.savingJobIDs = b.jobIDs[:1]
 	fmt.Println("launch")
 	printQuantiles("placed", placedSeconds)
 	printQuantiles("running", runningSeconds)
@@ -197,6 +201,8 @@ func (b *benchmark) selectRack(ctx context.Context, name string) (*exec.Cmd, err
 	}
 	rackIndex := slices.Index(rankCounts, slices.Max(rankCounts[:len(b.racks)]))
 	fmt.Printf("%s: %d hosts with ranks or coordinators of %d jobs\n", name, b.rackSize, len(jobIDs[rackIndex]))
+	jobIDs[rackIndex][b.jobIDs[0]] = true
+	b.savingJobIDs = slices.Collect(maps.Keys(jobIDs[rackIndex]))
 	return b.racks[rackIndex], nil
 }
 
@@ -216,13 +222,13 @@ func (b *benchmark) measureFailover(ctx context.Context) error {
 	})
 }
 
-// measureFault calls inject while all jobs save a checkpoint, and waits until each has saved one after it.
+// measureFault calls inject while savingJobIDs save a checkpoint, and waits until each has saved one after it.
 func (b *benchmark) measureFault(ctx context.Context, inject func() error) error {
 	var saves errgroup.Group
-	saves.Go(func() error { return b.saveAllJobs(ctx) })
+	saves.Go(func() error { return b.saveJobs(ctx, b.savingJobIDs) })
 	time.Sleep(faultDelay)
 	faultTime := time.Now()
-	if err := errors.Join(inject(), saves.Wait(), b.saveAllJobs(ctx)); err != nil {
+	if err := errors.Join(inject(), saves.Wait(), b.saveJobs(ctx, b.savingJobIDs)); err != nil {
 		return err
 	}
 	leader, err := b.findLeader(ctx)
@@ -230,13 +236,13 @@ func (b *benchmark) measureFault(ctx context.Context, inject func() error) error
 		return err
 	}
 	usage, err := readUsage(leader)
-	fmt.Printf("  all saved again: %.1f s; leader's peak %d MiB\n", time.Since(faultTime).Seconds(), usage.peakKibibytes>>10)
+	fmt.Printf("  saved again: %.1f s; leader's peak %d MiB\n", time.Since(faultTime).Seconds(), usage.peakKibibytes>>10)
 	return errors.Join(err, b.printDisturbances(ctx, faultTime))
 }
 
-func (b *benchmark) saveAllJobs(ctx context.Context) error {
+func (b *benchmark) saveJobs(ctx context.Context, ids []string) error {
 	var saves errgroup.Group
-	for _, id := range b.jobIDs {
+	for _, id := range ids {
 		saves.Go(func() error {
 			// A job that rolls back aborts the request.
 			return retry.Until(ctx, faultDelay, func() (bool, error) {
@@ -248,7 +254,7 @@ func (b *benchmark) saveAllJobs(ctx context.Context) error {
 	return saves.Wait()
 }
 
-// runSoak restarts one job and saves all in each round, and prints the nodes' sizes ten times.
+// runSoak restarts one job in each checkpoint interval, and prints the nodes' sizes ten times.
 func (b *benchmark) runSoak(ctx context.Context) error {
 	const sampleCount = 10
 	fmt.Println("soak")
@@ -256,7 +262,7 @@ func (b *benchmark) runSoak(ctx context.Context) error {
 	for sample := range time.Duration(sampleCount) {
 		for ; time.Since(startTime) < b.soakDuration*(sample+1)/sampleCount; round++ {
 			_, err := b.client.RestartJob(ctx, &gangpb.JobRequest{Job: b.jobIDs[round%len(b.jobIDs)]})
-			if err := errors.Join(err, b.saveAllJobs(ctx), retry.Sleep(ctx, b.interval)); err != nil {
+			if err := errors.Join(err, retry.Sleep(ctx, b.interval)); err != nil {
 				return err
 			}
 		}
