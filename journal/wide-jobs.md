@@ -1,0 +1,47 @@
+# Jobs of 16,384 ranks
+
+The leader refused more than 4,096 ranks. These are the parts that failed or grew with the square of the job, from reading the code and from
+`bench/scale --hosts 160 --rack-size 20 --slots 128 --jobs 6 --ranks 1024 --wide-ranks 8192 --interval 15s` on 4 CPUs. [rank-cost.md](rank-cost.md) has the cost of one rank.
+
+## The commit record
+
+An image takes about 140 bytes of it, so 16,384 take 2.3 MB, and a job keeps up to four checkpoints. etcd takes 1.5 MiB in a request.
+
+| Option | Verdict |
+|---|---|
+| Raise etcd's limit | An external etcd has its own. Rejected on paper |
+| A table of holders, and indexes in each image | A new format for every reader, and references alone exceed the limit with three checkpoints |
+| An image that lists the images | The leader must see each holder to repair |
+| Compress, write parts under new keys, then switch the job's key | Chosen. Only records above 1 MiB use it, so older ones keep their format |
+
+A job with two records above 1 MiB used to drop its checkpoint from before a stall or an OOM kill. It no longer does.
+
+## Replicas
+
+I expected the coordinator to be the limit. It took 3% of the profile, and TLS handshakes over a third: the 128 images of a host went to 128 other hosts,
+each with a connection for data, probes and pings. No checkpoint committed in 30 s, and cuts were aborted because pings timed out.
+A host now sends a job's images to at most ten others, and the same run committed 12. Hosts with up to ten ranks of a job are unchanged.
+The cost is balance: a host can get one group more than its share, which is a tenth of a host's images.
+
+## Commands
+
+`Prepare` had every image, and `Save` every replica and address, for each host: 2.3 MB times 1,820 hosts of nine ranks. The driver now sends each host its own, and compresses the
+placement once. `TestHostGetsOnlyItsOwnImagesAndAFewBytesForEachOtherHost` allows 12 bytes for each other host.
+
+That term is still quadratic in the hosts: under 45 MB in all for 1,820, at a start and at a move. A tree of relays would spread it, but a relay's failure would be blamed on the hosts below it.
+Looking up placements on demand would put a round trip into `connect` and into the blackout. Neither was built. `Presave`, and the saves after a full disk, still carry the whole plan,
+because ranks can move before they run.
+
+## The stream check
+
+With an MPI that connects all pairs, a host of 128 ranks in a job of 16,384 would send two million counters, more than a message holds. Above 1,024 it sends one sum of hashes, in which
+the two ends of each direction cancel. The cost is that the error then names no stream.
+
+## PMI
+
+Each host, and each slot of a step, fetched the whole table at its first get. It now asks for single keys until those requests have cost as much as the table, counting 16 entries
+for each. A library that gets every key in every rank is quadratic by itself, and then each host still fetches the table once.
+
+## Not quadratic
+
+Logs and the job directory's calls go to the coordinator's host once each. Each VM's `/etc/hosts` names all others, at 24 bytes each.
