@@ -221,6 +221,7 @@ func (a *agent) openWorker() error {
 			HiddenPaths: a.config.HiddenPaths, CommandDirectory: filepath.Join(a.getPath(scratchDirectoryName), "commands"),
 			ConnectShared: a.connectShared, DialDirectory: a.dialDirectory, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 		}
+		ranks.VMDirectories.Path = filepath.Join(a.getPath(scratchDirectoryName), "vms")
 		a.onClose(ranks.Network.Close)
 		openGroup, a.health.sampler = ranks.OpenGroup, ranks.Network.NewPathSampler()
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/pmi"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
@@ -38,6 +39,8 @@ type Host struct {
 	HiddenPaths []string
 	// CommandDirectory receives the commands for job scripts.
 	CommandDirectory string
+	// VMDirectories has the files and mounts of each VM.
+	VMDirectories sandbox.DirectorySet
 	// ConnectShared returns a client for the agent at address.
 	ConnectShared func(address string) (workerpb.SharedClient, error)
 	// DialDirectory opens a connection for service to the agent at address.

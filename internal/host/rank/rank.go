@@ -106,7 +106,7 @@ func (r *Rank) getMountPath() string { return filepath.Join(r.directory, "job") 
 
 func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error) {
 	job := r.group.config.Job
-	if r.directory, err = os.MkdirTemp(r.group.config.Directory, fmt.Sprintf("%d.", r.index)); err != nil {
+	if r.directory, err = r.group.host.VMDirectories.Create(fmt.Sprintf("%s.%d.", job.Id, r.index)); err != nil {
 		return err
 	}
 	if err := createWritableDirectory(r.getWritableDirectory()); err != nil {
@@ -152,6 +152,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	if err != nil {
 		return stepfailure.NewForHost(workerpb.Fatal, host.Name, err)
 	}
+	config.OwnDirectory = r.directory
 	config.OrphanTimeout, config.IsRestored = orphanTimeout, isRestored
 	// Programs name files in the shared job directory after their PIDs, so each VM starts at another.
 	config.MainPID = sandbox.MainPID + r.index*((portablePIDLimit-sandbox.MainPID)/len(job.Ranks))
@@ -320,13 +321,14 @@ func (r *Rank) Close() {
 }
 
 func (r *Rank) removeFiles() error {
-	if r.directory != "" {
-		unmountWritableDirectory(r.getWritableDirectory())
+	if r.directory == "" {
+		return nil
 	}
+	unmountWritableDirectory(r.getWritableDirectory())
 	if r.mount != nil {
 		if err := r.mount.Unmount(); err != nil {
 			return err
 		}
 	}
-	return os.RemoveAll(r.directory)
+	return r.group.host.VMDirectories.Remove(r.directory)
 }

@@ -57,6 +57,8 @@ type Config struct {
 	// Mounts are added to the host's files, which the guest sees read-only, in any order and at any nesting.
 	// The caller's identity opens them, so no user may choose a Source.
 	Mounts []Mount
+	// OwnDirectory, if set, is a result of DirectorySet.Create. The sandbox then lacks the mounts in the set's other directories.
+	OwnDirectory string
 	// NamedPaths are canonical host paths that the guest sees, if they exist, even in a temporary directory.
 	// That shows the whole entry of the temporary directory, as a writable mount and HomeDirectory do.
 	NamedPaths []string

@@ -32,8 +32,8 @@ var initEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreempt
 // Here the goroutine is on the main thread for certain, and the initializers of later packages do
 // not run. One of them, in etcd, dumps the routing table, which is slow while namespaces are created.
 func init() {
-	if len(os.Args) == 3 && os.Args[0] == launcherName {
-		runLauncher(os.Args[1], os.Args[2])
+	if len(os.Args) == 4 && os.Args[0] == launcherName {
+		runLauncher(os.Args[1], os.Args[2], os.Args[3])
 		unix.Exit(0)
 	}
 	if len(os.Args) != 1 || os.Args[0] != initName || os.Getpid() != 1 {

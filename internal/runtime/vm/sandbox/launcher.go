@@ -18,9 +18,9 @@ import (
 const launcherName = "gang-sandbox-launcher"
 
 // launchInit starts an init whose control socket is control. The caller must wait for the process.
-func launchInit(uid, gid uint32, groups []uint32, control *os.File) (*os.Process, error) {
+func launchInit(uid, gid uint32, groups []uint32, ownDirectory string, control *os.File) (*os.Process, error) {
 	launcher := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{launcherName, fmt.Sprint(uid), fmt.Sprint(gid)}, Env: initEnvironment,
+		Path: "/proc/self/exe", Args: []string{launcherName, fmt.Sprint(uid), fmt.Sprint(gid), ownDirectory}, Env: initEnvironment,
 		Stderr: os.Stderr, ExtraFiles: []*os.File{control},
 		// A signal to the caller's process group must not end it between the fork and its output.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
@@ -41,18 +41,18 @@ func launchInit(uid, gid uint32, groups []uint32, control *os.File) (*os.Process
 }
 
 // runLauncher prints the init's PID, or else an error message.
-func runLauncher(uidText, gidText string) {
-	if pid, err := forkInit(uidText, gidText); err != nil {
+func runLauncher(uidText, gidText, ownDirectory string) {
+	if pid, err := forkInit(uidText, gidText, ownDirectory); err != nil {
 		fmt.Print(err)
 	} else {
 		fmt.Print(pid)
 	}
 }
 
-func forkInit(uidText, gidText string) (pid int, err error) {
+func forkInit(uidText, gidText, ownDirectory string) (pid int, err error) {
 	uid, uidError := strconv.ParseUint(uidText, 10, 32)
 	gid, gidError := strconv.ParseUint(gidText, 10, 32)
-	if err := errors.Join(uidError, gidError); err != nil {
+	if err := errors.Join(uidError, gidError, detachSiblingMounts(ownDirectory)); err != nil {
 		return 0, err
 	}
 	identity, err := selectIdentity(uint32(uid), uint32(gid))

@@ -107,7 +107,7 @@ func startInit(config Config) (*Sandbox, error) {
 		return nil, err
 	}
 	defer initEnd.Close()
-	process, err := launchInit(uid, gid, groups, initEnd)
+	process, err := launchInit(uid, gid, groups, config.OwnDirectory, initEnd)
 	if err != nil {
 		control.close()
 		return nil, fmt.Errorf("create namespaces for UID %d and GID %d: %w", uid, gid, err)
