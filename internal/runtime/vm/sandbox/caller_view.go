@@ -77,6 +77,7 @@ func (s *Sandbox) refreshUntilExit() {
 	defer refreshedSandboxCount.Add(-1)
 	hiddenPaths, directories := slices.Clone(v.config.HiddenPaths), directoryWatcher{}
 	var lostPaths []string
+	var mountPoints mountPointWatcher
 	for rescanTime := time.Now(); ; {
 		// Common deadlines let one wake-up of the process serve all sandboxes.
 		interval := max(minRefreshInterval, time.Duration(refreshedSandboxCount.Load())*refreshSpacing)
@@ -90,7 +91,7 @@ func (s *Sandbox) refreshUntilExit() {
 		}
 		if time.Since(rescanTime) > rescanInterval {
 			hiddenPaths, rescanTime = s.hideNewPaths(hiddenPaths), time.Now()
-			lostPaths = listLostMounts(&v.config, s.GetInitPID())
+			lostPaths = mountPoints.listLostMounts(&v.config, s.GetInitPID())
 		}
 		// The init gets no event when the host renames a mount point, or creates another at its path.
 		if slices.ContainsFunc(lostPaths, isPresentOnHost) {

@@ -86,7 +86,7 @@ func runInit() error {
 			}
 			if received.View != nil && received.View.RepairsMounts {
 				message.Leftovers.LostMount = process.view.repairAndFindLostMount(false)
-				go runtime.GC() // The init has no automatic collection.
+				go collectGarbageIfDue()
 			}
 			if err := process.sendReply(message, attached); err != nil {
 				return err

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"time"
 
@@ -47,7 +46,7 @@ func (v *view) startWatching() error {
 				v.repairMu.Lock()
 				v.repairMounts()
 				v.repairMu.Unlock()
-				runtime.GC() // The init has no automatic collection.
+				collectGarbageIfDue()
 				time.Sleep(minRepairInterval)
 			}
 		}
@@ -56,7 +55,7 @@ func (v *view) startWatching() error {
 	go func() {
 		for paths := range v.hideRequests {
 			v.hideHostPaths(paths)
-			runtime.GC()
+			collectGarbageIfDue()
 		}
 	}()
 	return nil
