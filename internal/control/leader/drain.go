@@ -52,9 +52,14 @@ func (c *Core) GetDrain(name string) (statepb.Drain, error) {
 
 // drainHosts moves work off draining hosts. Their copies are replaced by repairImages.
 func (c *Core) drainHosts() {
+	hasSource := slices.ContainsFunc(c.hosts, func(h *host) bool { return h.isStopping() || h.isEvacuated() || h.isDraining() })
 	for _, j := range c.jobs {
 		if j.GetState() == stateRunning && !j.GetSpec().IsPinned() && j.drainCall == 0 && c.hasReached(j.drainAt) {
-			c.evacuateJob(j)
+			if hasSource {
+				c.evacuateJob(j)
+			} else {
+				c.setWaitReason(j, "")
+			}
 			c.moveHarmfulBatchJob(j)
 		}
 	}
@@ -220,6 +225,9 @@ func (c *Core) planEvacuation(j *job, source string) (*gangpb.MigrateRequest, er
 func (c *Core) explainBlockedDrain(j *job) string {
 	if j.GetSpec().IsPinned() && j.isPlaced() && c.hostsByName[j.GetCoordinator()].isDraining() {
 		return fmt.Sprintf("the drain of host %s waits for the end of this batch job", j.GetCoordinator())
+	}
+	if !slices.ContainsFunc(c.hosts, (*host).isDraining) {
+		return ""
 	}
 	for _, image := range iterateJobImages(j.Job) {
 		if !c.repair.needsRepair(image) {

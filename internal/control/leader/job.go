@@ -59,9 +59,11 @@ type job struct {
 	stopRequestedAt time.Duration
 
 	// replicas is the newest plan's second holder of each rank's image, and then of the directory.
-	replicas      []string
-	cut           *scheduler.Cut
-	repairAt      time.Duration
+	replicas []string
+	cut      *scheduler.Cut
+	repairAt time.Duration
+	// intactRecord is a value of saved whose images needed no repair, with the same repairer.uncountedHosts as now.
+	intactRecord  *statepb.JobRecord
 	verifications map[heldCopy]verification
 	// exhaustedSources holds, for an image without a live holder, the stores that together lack a block of it.
 	exhaustedSources map[imageKey][]storeInstance

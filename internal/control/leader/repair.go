@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -38,6 +39,8 @@ type repairer struct {
 	*callTable
 	core   repairCore
 	copies copyList
+	// uncountedHosts are those whose copies did not count at the newest repairImages.
+	uncountedHosts []string
 }
 
 // repairCore is the part of Core that a repairer uses. It cannot change the state of a job or host.
@@ -95,9 +98,19 @@ func (l copyList) listBusyHosts() []string {
 func (r *repairer) repairImages() {
 	r.cancelObsoleteCopies()
 	r.fetchStandbyImages()
-	cluster := r.core.buildCluster((*host).isSchedulable)
+	getCluster := sync.OnceValue(func() *scheduler.Cluster { return r.core.buildCluster((*host).isSchedulable) })
 	hasSeveralRacks := r.spansRacks(r.listHostNames((*host).isSchedulable))
+	if uncounted := r.listHostNames(func(h *host) bool { return !r.isHostCounted(h) }); !slices.Equal(uncounted, r.uncountedHosts) {
+		r.uncountedHosts = uncounted
+		for _, j := range r.jobs {
+			j.intactRecord = nil
+		}
+	}
 	for _, j := range r.jobs {
+		if j.intactRecord == j.saved {
+			continue
+		}
+		isIntact := j.isPlaced()
 		for key, image := range iterateJobImages(j.saved.GetJob()) {
 			if len(r.copies) >= maxCopyCount {
 				return
@@ -105,15 +118,22 @@ func (r *repairer) repairImages() {
 			// The next checkpoint of a placed job gets two racks from its plan.
 			isDue := r.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && r.isInOneRack(image)
 			if isDue && r.hasReached(j.repairAt) && !r.copies.contains(j, key) && r.findStandbyHost(j, key, image) == nil {
-				r.startRepair(cluster, j, key, image)
+				r.startRepair(getCluster(), j, key, image)
 			}
+			isIntact = isIntact && !isDue
+		}
+		if j.intactRecord = nil; isIntact {
+			j.intactRecord = j.saved
 		}
 	}
 }
 
 // isCounted reports whether holder counts toward requiredCopyCount.
 func (r *repairer) isCounted(holder *gangpb.Holder) bool {
-	h := r.hostsByName[holder.GetHost()]
+	return r.isHostCounted(r.hostsByName[holder.GetHost()])
+}
+
+func (r *repairer) isHostCounted(h *host) bool {
 	return !h.isDraining() && !h.avoidsDisk() && (!h.isAbsent() || r.core.isAwaited(h.name))
 }
 

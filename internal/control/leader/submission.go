@@ -178,14 +178,17 @@ func (c *Core) checkCanEverFit(request scheduler.Request) error {
 // checkGangAdmission refuses an MPI job that cannot fit. Otherwise it returns the upload hosts.
 func (c *Core) checkGangAdmission(spec *gangpb.JobSpec) (uploadHosts []string, err error) {
 	request := buildAdmissionRequest(spec)
-	if err := c.checkCanEverFit(request); err != nil {
-		return nil, err
-	}
 	cluster := c.buildCluster((*host).isSchedulable)
-	if reason := checkHostCount(cluster); reason != "" {
+	placement, err := cluster.Place(request)
+	reason := checkHostCount(cluster)
+	if err != nil || reason != "" {
+		if err := c.checkCanEverFit(request); err != nil {
+			return nil, err
+		}
+	}
+	if reason != "" {
 		return nil, c.newUploadError(reason)
 	}
-	placement, err := cluster.Place(request)
 	if err != nil && spec.GetNoQueue() {
 		return nil, status.Errorf(codes.ResourceExhausted, "the job cannot start now: %v", err)
 	}

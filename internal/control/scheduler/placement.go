@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -42,6 +43,8 @@ type candidate struct {
 	freeSlots int
 	// sharerCount is the number of better candidates that have the same CPUs.
 	sharerCount int
+	// rackOrder is the position of the host's rack in the order of packSlots.
+	rackOrder int
 }
 
 // class summarizes the hosts of one CPU class for one request.
@@ -244,9 +247,16 @@ func packSlots(candidates []candidate, slotCount int) []string {
 		}
 		return cmp.Or(cmp.Compare(rackSlots[b], rackSlots[a]), cmp.Compare(a, b))
 	}
+	rackOrders := map[string]int{}
+	for order, rack := range slices.SortedFunc(maps.Keys(rackSlots), compareRacks) {
+		rackOrders[rack] = order
+	}
+	for index := range candidates {
+		candidates[index].rackOrder = rackOrders[candidates[index].Rack]
+	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(compareNoise(a.Host, b.Host), cmp.Compare(b.freeSlots, a.freeSlots), CompareTrueFirst(a.Batch.JobCount == 0, b.Batch.JobCount == 0),
-			compareRacks(a.Rack, b.Rack))
+			cmp.Compare(a.rackOrder, b.rackOrder))
 	})
 	deferSharedCPUs(candidates)
 	slots := make([]string, 0, slotCount)
