@@ -84,13 +84,17 @@ func (c *Coordinator) reportStarted(answers results, times *gangpb.StartTimes) {
 	c.callLeader(request, func(Reply) {})
 }
 
-// firstCutDelay is when a new job takes its first cut, so that state that cannot be saved shows
-// within seconds.
-const firstCutDelay = 2 * time.Second
+// A new job takes its first cut early, so that state that cannot be saved shows within seconds. If its ranks were slow to
+// launch, they are as slow in MPI_Init, and a cut would compete with that for memory that is about to change.
+const (
+	minFirstCutDelay     = 2 * time.Second
+	firstCutLaunchFactor = 4
+)
 
 func (c *Coordinator) scheduleFirstCut() {
 	if len(c.job.Checkpoint.GetRanks()) == 0 && !c.job.Spec.IsBatch() {
-		c.schedule.dueTime = c.now.Add(min(firstCutDelay, c.getInterval()/2))
+		launchDuration := c.now.Sub(c.schedule.startTime)
+		c.schedule.dueTime = c.now.Add(min(max(minFirstCutDelay, firstCutLaunchFactor*launchDuration), c.getInterval()/2))
 		return
 	}
 	c.scheduleCut(c.schedule.startTime)
