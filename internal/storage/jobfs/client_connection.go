@@ -51,20 +51,23 @@ type connection struct {
 	pendingRemovalCount int
 	// pendingNameChangeCount also includes those that add a name.
 	pendingNameChangeCount int
+	// pendingLookupCounts has the number of pending lookups by directory. Each may find an arrival in a live base.
+	pendingLookupCounts map[uint64]int
 }
 
 func startConnection(conn net.Conn, config ClientConfig, onFailure func(error)) *connection {
 	c := &connection{
-		conn:            conn,
-		queue:           wire.NewSendQueue(),
-		onFailure:       onFailure,
-		blocks:          newBlockCache(config.CacheDirectory),
-		volume:          config.Volume,
-		pending:         map[uint64]pendingRequest{},
-		leases:          newLeaseCache(),
-		localFiles:      map[uint64]*localFile{},
-		unreportedFiles: map[uint64]*localFile{},
-		mounts:          map[uint64]*Mount{},
+		conn:                conn,
+		queue:               wire.NewSendQueue(),
+		onFailure:           onFailure,
+		blocks:              newBlockCache(config.CacheDirectory),
+		volume:              config.Volume,
+		pending:             map[uint64]pendingRequest{},
+		leases:              newLeaseCache(),
+		localFiles:          map[uint64]*localFile{},
+		unreportedFiles:     map[uint64]*localFile{},
+		mounts:              map[uint64]*Mount{},
+		pendingLookupCounts: map[uint64]int{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.peers = &peerPool{ctx: c.ctx, dial: config.DialVolume, onSlowRead: config.OnSlowVolume, idleConns: map[string]chan *peerConn{}}
@@ -135,6 +138,7 @@ func (c *connection) queueLocked(request *jobfspb.Request, payload *wire.Buffer,
 		if changesNames(request) {
 			c.pendingNameChangeCount++
 		}
+		c.countLookupLocked(request, 1)
 	}
 	// A recall's acknowledgement follows these, so no other client can observe that they are late.
 	if request.OneWay && (request.GetOpen() != nil || request.GetRecordWrites() != nil || request.GetRelease() != 0 ||
@@ -144,6 +148,15 @@ func (c *connection) queueLocked(request *jobfspb.Request, payload *wire.Buffer,
 		c.queue.Push(request, payload)
 	}
 	return c.lastRequestID
+}
+
+func (c *connection) countLookupLocked(request *jobfspb.Request, difference int) {
+	if request.GetLookup() == nil {
+		return
+	}
+	if c.pendingLookupCounts[request.Inode] += difference; c.pendingLookupCounts[request.Inode] == 0 {
+		delete(c.pendingLookupCounts, request.Inode)
+	}
 }
 
 func mayDeleteInode(request *jobfspb.Request) bool {
@@ -217,6 +230,7 @@ func (c *connection) applyResponse(response *jobfspb.Response) responseHandler {
 		if changesNames(pending.request) {
 			c.pendingNameChangeCount--
 		}
+		c.countLookupLocked(pending.request, -1)
 		if inode := pending.request.Inode; mayChangeContents(pending.request) {
 			c.localFiles[inode].changeCount--
 			c.trimLocalFileLocked(inode)

@@ -34,7 +34,8 @@ func (c *connection) createLeased(request *jobfspb.Request) *jobfspb.Attributes 
 	name := string(create.Name)
 	_, isReserved := parseReopenPath(name)
 	if directory == nil || !directory.hasAllEntries || directory.entries[name] != 0 || isReserved || !dirformat.IsValidName(create.Name) ||
-		!isPermitted(directory.attributes.Mode, unix.W_OK|unix.X_OK, false) || c.leases.spareInodeCount == 0 || c.pendingNameChangeCount > 0 {
+		!isPermitted(directory.attributes.Mode, unix.W_OK|unix.X_OK, false) || c.leases.spareInodeCount == 0 || c.pendingNameChangeCount > 0 ||
+		directory.attributes.Base != nil && c.pendingLookupCounts[request.Inode] > 0 {
 		return nil
 	}
 	now := time.Now().UnixNano()
@@ -84,6 +85,6 @@ func (c *connection) resizeLeased(mount, inode, size uint64, requiredAccess uint
 func copyModified(previous *jobfspb.Attributes, now int64) *jobfspb.Attributes {
 	return &jobfspb.Attributes{
 		Inode: previous.Inode, Mode: previous.Mode, GroupId: previous.GroupId, LinkCount: previous.LinkCount, Size: previous.Size, Version: previous.Version,
-		AccessTime: previous.AccessTime, ModificationTime: now, ChangeTime: now,
+		AccessTime: previous.AccessTime, ModificationTime: now, ChangeTime: now, Base: previous.Base,
 	}
 }

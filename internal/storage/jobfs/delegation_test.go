@@ -75,3 +75,31 @@ func TestExclusiveCreationHasOneWinnerUnderDelegation(t *testing.T) {
 	creators.Wait()
 	expectEqual(t, "successful creations", winCount.Load(), nameCount)
 }
+
+func TestDelegatedLiveDirectoryShowsArrivalsAndKeepsSharedLogs(t *testing.T) {
+	base := createFiles(t.TempDir(), map[string]string{"old": "old"})
+	job := startLiveJob(t, base)
+	mount := job.mount(0, 0)
+	createDelegated(job, mount, "file")
+	runOnHost(base, "echo arrived >arrival")
+	expectEqual(t, "the host's files", mount.runScript(t, "cat old arrival; (set -C; : >old) 2>&- || echo exists"), "oldarrived exists")
+
+	// The job's version outlasts the host's, also if only a listing has shown it.
+	createDelegated(job, mount, "second")
+	runOnHost(base, "echo listed. >listed")
+	mount.runScript(t, "ls; echo changed 1<>listed; echo changed 1<>arrival")
+	runOnHost(base, "rm listed arrival")
+	expectEqual(t, "the changed files", mount.runScript(t, "cat listed arrival"), "changed changed")
+
+	createDelegated(job, mount, "third")
+	check(inspectServer(job, func(*Server) error {
+		descriptor := mount.open("log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+		must(unix.Write(descriptor, []byte("job\n")))
+		return unix.Close(descriptor)
+	}))
+	runOnHost(base, "echo host >log")
+	job.checkpoint(mount)
+	job.writeLiveOutput(true)
+	expectEqual(t, "the log", string(must(os.ReadFile(base+"/log"))), "host\njob\n")
+	expectEqual(t, "the delegated file", string(must(os.ReadFile(base+"/file"))), "con")
+}

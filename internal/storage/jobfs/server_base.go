@@ -224,6 +224,7 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 			if !s.tree.hasCapacity() {
 				return guestError(unix.ENOSPC)
 			}
+			endDelegation(directory)
 			lastInode := s.tree.lastInode
 			added := s.tree.addBaseLink(directory, name, status)
 			if added.baseSequence = result.sequence; added.child.number <= lastInode {

@@ -30,12 +30,13 @@ func (sharing *sharingState) countCreation(creator *session) {
 }
 
 // delegateDirectory lets the client that alone creates files in the directory of c create the next ones
-// itself. The caller has called prepareChange. Half of the metadata budget is kept for such files.
+// itself. The caller has called prepareChange. Half of the metadata budget is kept for such files. The client of
+// a live directory checks each name on its own host first.
 func (s *Server) delegateDirectory(c *call) {
 	sharing, children := c.node.getSharing(), c.node.children
 	sharing.countCreation(c.session)
 	entryCount := len(children.byName)
-	if c.node.base != nil || sharing.creationCount < 2+entryCount/listedEntriesPerCreation || entryCount > maxDelegatedEntryCount || s.tree.followers[c.node.number] != nil ||
+	if sharing.creationCount < 2+entryCount/listedEntriesPerCreation || entryCount > maxDelegatedEntryCount || s.tree.followers[c.node.number] != nil ||
 		s.tree.metadataBytes > dirformat.MaxMetadataBytes/2 || time.Now().Before(sharing.contendedUntil) {
 		return
 	}
@@ -57,6 +58,11 @@ func (s *Server) delegateDirectory(c *call) {
 // applyDelegatedCreation adds a file that the client has already created and opened.
 func (s *Server) applyDelegatedCreation(c *call, create *jobfspb.Create) error {
 	parent := c.node
+	if parent != nil && parent.children != nil {
+		if arrival := parent.children.byName[string(create.Name)]; arrival != nil && arrival.isBase { // It followed the client's check.
+			s.dropBaseLink(arrival)
+		}
+	}
 	if parent == nil || parent.children == nil || parent.getSharing().leases[c.session].kind != jobfspb.Lease_LEASE_EXCLUSIVE ||
 		!dirformat.IsValidName(create.Name) || parent.children.byName[string(create.Name)] != nil || create.Mode&unix.S_IFMT != unix.S_IFREG ||
 		create.Inode <= rootInode || create.Inode > s.tree.lastInode || s.tree.inodes[create.Inode] != nil {
@@ -65,8 +71,19 @@ func (s *Server) applyDelegatedCreation(c *call, create *jobfspb.Create) error {
 	parent.sharing.countCreation(c.session)
 	node := s.tree.createNumberedInode(create.Inode, create.Mode, nil, create.Time)
 	node.inheritGroup(parent)
+	s.tree.beginEntryChange(parent, string(create.Name))
 	s.tree.addLink(parent, string(create.Name), node, create.Time)
 	s.markContentsChanged(c, node, 0, 0, create.Time)
 	s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
+	defer recordLiveCreation(parent, node, create)
 	return s.openInode(c, node, create.Open)
+}
+
+// endDelegation follows the arrival of an entry in a live directory, which a client's complete listing lacks.
+func endDelegation(directory *inode) {
+	for holder, lease := range directory.getSharing().leases {
+		if lease.kind == jobfspb.Lease_LEASE_EXCLUSIVE {
+			holder.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: directory.number}}, nil)
+		}
+	}
 }

@@ -114,9 +114,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	now := time.Now().UnixNano()
 	node := s.tree.createInode(create.Mode, create.SymlinkTarget, now)
 	node.inheritGroup(c.node)
-	if s.tree.beginEntryChange(c.node, string(create.Name)); c.node.base != nil && create.Open != nil && !create.AllowExisting {
-		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
-	}
+	s.tree.beginEntryChange(c.node, string(create.Name))
 	s.tree.attachBase(s.tree.addLink(c.node, string(create.Name), node, now))
 	s.updateFollowers(c.node, create.Name, now)
 	if !dirformat.IsRegular(node.mode) {
@@ -125,14 +123,21 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 		s.markContentsChanged(c, node, 0, 0, now)
 		if create.Open != nil {
 			s.delegateDirectory(c)
-			err := s.openInode(c, node, &jobfspb.Open{Truncate: true, IsWritable: create.Open.IsWritable})
-			if create.IsForAppends && c.node.base != nil && c.node.children.whiteouts[string(create.Name)] == nil {
-				node.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = new(uint64(0)) })
-			}
-			return err
+			defer recordLiveCreation(c.node, node, create)
+			return s.openInode(c, node, &jobfspb.Open{Truncate: true, IsWritable: create.Open.IsWritable})
 		}
 	}
 	return s.describeInode(c, node)
+}
+
+// recordLiveCreation follows the creation and opening of node, and notes whether it may be a lock or a shared log.
+func recordLiveCreation(parent, node *inode, create *jobfspb.Create) {
+	if parent.base != nil && !create.AllowExisting {
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
+	}
+	if parent.base != nil && create.IsForAppends && parent.children.whiteouts[string(create.Name)] == nil {
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = new(uint64(0)) })
+	}
 }
 
 // openExistingEntry handles a name that another rank created after this rank's lookup.
