@@ -76,6 +76,9 @@ EXPORT long syscall(long number, ...) {
   if (number == SYS_mremap) return remap_pages(arguments);
   if (can_read_status(number)) return read_status(number, arguments, (void *)arguments[number == SYS_statx ? 4 : number == SYS_fstat ? 1 : 2]);
   if (uses_cached_size(number, arguments)) return convert_to_errno(call_with_current_size(number, arguments, false));
+  // The agent is needed only between two roots, which are separate mounts.
+  bool is_rename = number == SYS_rename || number == SYS_renameat || number == SYS_renameat2;
+  if (is_rename && (result = invoke_syscall(number, arguments, TRANSLATED_CALL_MARK)) != -EXDEV) return convert_to_errno(result);
   do {
     result = call_kernel(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
   } while (result == -EINTR && must_repeat(number, arguments[0]));

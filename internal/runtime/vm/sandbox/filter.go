@@ -100,6 +100,11 @@ func listRules(config *Config) []rule {
 			rules = append(rules, allowInjected(number), notify(number, isUnmarked))
 		}
 	}
+	for _, number := range []int{unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2} {
+		if slices.Contains(config.NotifySyscalls, number) { // The guest library repeats the call without the mark after EXDEV.
+			rules = append(rules, rule{number: number, action: unix.SECCOMP_RET_ALLOW, conditions: []condition{{5, bpf.JumpEqual, TranslatedCallMark}}})
+		}
+	}
 	rules = append(rules, listMappingRules(config)...)
 	if !config.NotifiesFlagChanges {
 		return rules
