@@ -21,7 +21,7 @@ var fileCases = []fileCase{
 	{"write", 20_000, 100}, {"write", 2000, 64 * kibibyte}, {"write", 256, mebibyte},
 	{"read", 128, mebibyte}, {"create", 1000, 100}, {"stat", 10_000, 1},
 	{"append", 5000, 100}, {"update", 10_000, 4 * kibibyte}, {"reread", 128, mebibyte}, {"reread", 16_000, 8 * kibibyte}, {"record", 20_000, 800},
-	{"rename", 1000, 100}, {"leave", 0, 1}, {"leave", 750, 16 * kibibyte}, {"leave", 64, mebibyte}, {"leave", 1, 64 * mebibyte},
+	{"private", 1000, 100}, {"rename", 1000, 100}, {"leave", 0, 1}, {"leave", 750, 16 * kibibyte}, {"leave", 64, mebibyte}, {"leave", 1, 64 * mebibyte},
 }
 
 func (c fileCase) String() string { return fmt.Sprintf("%s %d x %d B", c.operation, c.count, c.bytes) }
@@ -33,6 +33,9 @@ func (c fileCase) listArguments(program string) []string {
 // createDirectory returns a new directory below parent, with the input file if the case needs one.
 func (c fileCase) createDirectory(parent string) (string, error) {
 	directory, err := os.MkdirTemp(parent, "files-")
+	if err == nil && c.operation == "private" {
+		err = errors.Join(os.Mkdir(filepath.Join(directory, "rank-0"), 0o755), os.Mkdir(filepath.Join(directory, "rank-1"), 0o755))
+	}
 	if err != nil || c.operation != "read" && c.operation != "stat" {
 		return directory, err
 	}

@@ -4,7 +4,8 @@
 //   write   COUNT writes of BYTES to a file of the rank's own, and its close
 //   read    COUNT reads of BYTES from the file "input", whose block i is filled with 1 + i % 255
 //   create  COUNT new files of BYTES each
-//   leave   the same, and the files stay as the output
+//   private the same, in the existing directory rank-RANK
+//   leave   like create, and the files stay as the output
 //   rename  COUNT renames of a file of BYTES
 //   append  COUNT times open, append BYTES and close
 //   update  COUNT times read a block of BYTES and then write it, as netCDF does
@@ -80,9 +81,12 @@ static void write_records(long record_count, char *block, long length) {
 
 static double measure_operation(const char *operation, long count, long length) {
 #define IS(name) (strcmp(operation, name) == 0)
-  long file_count = IS("create") || IS("leave") ? count : IS("write") || IS("append") || IS("update") || IS("reread");
+  long file_count = IS("create") || IS("private") || IS("leave") ? count : IS("write") || IS("append") || IS("update") || IS("reread");
   char *block = memset(malloc(2 * length), 0, 2 * length);
   struct stat status;
+  char directory[32];
+  snprintf(directory, sizeof directory, "rank-%d", rank);
+  if (IS("private")) require_success(chdir(directory) == 0, "chdir");
   if (IS("reread")) write_file(format_path(0), rank, count, block, length);
   if (IS("rename")) write_file(format_path(0), rank, 1, block, length);
   MPI_Barrier(MPI_COMM_WORLD);
@@ -107,6 +111,7 @@ static double measure_operation(const char *operation, long count, long length) 
     require_success(IS("leave") || unlink(format_path(index)) == 0, "unlink");
   }
   if (IS("record") && rank == 0) verify_file("records", 0, count * rank_count, block, length), require_success(unlink("records") == 0, "unlink");
+  if (IS("private")) require_success(chdir("..") == 0, "chdir");
   free(block);
   MPI_Barrier(MPI_COMM_WORLD);
   return seconds;
