@@ -15,6 +15,7 @@ import (
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/storage/delivery"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/chains"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -27,7 +28,7 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 		return nil, convertStoreError(err)
 	}
 	defer input.Close()
-	overlays := make([]jobfs.Overlay, len(request.Dependencies))
+	overlays := make([]chains.Overlay, len(request.Dependencies))
 	for index, earlier := range request.Dependencies {
 		readImage := func(read func(sparse.Reader) error) error {
 			output, err := worker.OpenSavedDirectory(ctx, s.store, earlier)
@@ -37,16 +38,16 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 			defer output.Close()
 			return read(output)
 		}
-		overlays[index] = jobfs.Overlay{
+		overlays[index] = chains.Overlay{
 			ReadImage: readImage, Subdirectory: job.Spec.After[index].Subdirectory,
 			WorkingDirectory: path.Clean(earlier.Spec.GetWorkingDirectory()), OutputDirectory: earlier.Spec.GetOutputDirectory(),
 			IsWritten: earlier.State == gangpb.JobState_JOB_STATE_SUCCEEDED && !earlier.HasUnfetchedOutput,
 		}
 	}
-	options := jobfs.OverlayOptions{KeepsOriginals: job.Spec.Ensemble != nil, WorkingDirectory: path.Clean(job.Spec.WorkingDirectory), Roots: delivery.ListRoots(job.Spec)}
+	options := chains.OverlayOptions{KeepsOriginals: job.Spec.Ensemble != nil, WorkingDirectory: path.Clean(job.Spec.WorkingDirectory), Roots: delivery.ListRoots(job.Spec)}
 	options.OutputOnlyPaths = job.Spec.OutputOnlyPaths
-	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.OverlayInput(ctx, input, overlays, w, options) })
-	if errors.Is(err, transfer.ErrInputTooLarge) || errors.Is(err, jobfs.ErrInputLost) {
+	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return chains.OverlayInput(ctx, input, overlays, w, options) })
+	if errors.Is(err, transfer.ErrInputTooLarge) || errors.Is(err, chains.ErrInputLost) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	if err != nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
-	"github.com/gang-cluster/gang/internal/storage/jobfs"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 )
 
 // ListSyscalls returns the system calls that a Server must get. It is empty unless two roots share a file system.
@@ -38,7 +38,7 @@ func ListSyscalls(spec *gangpb.JobSpec) (numbers []int) {
 
 // Server serves the calls of one VM.
 type Server struct {
-	mount            *jobfs.Mount
+	mount            *fsclient.Mount
 	workingDirectory string
 	// roots is indexed by path, and includes the working directory.
 	roots map[string]*gangpb.Root
@@ -47,7 +47,7 @@ type Server struct {
 }
 
 // NewServer returns the server of a VM whose roots are on mount.
-func NewServer(spec *gangpb.JobSpec, mount *jobfs.Mount) *Server {
+func NewServer(spec *gangpb.JobSpec, mount *fsclient.Mount) *Server {
 	workingDirectory := path.Clean(spec.GetWorkingDirectory())
 	s := &Server{mount: mount, workingDirectory: workingDirectory, roots: map[string]*gangpb.Root{workingDirectory: {Path: workingDirectory}}}
 	for _, root := range spec.GetRoots() {

@@ -62,7 +62,7 @@ func isLockFromEnd(threadID int, address uint64) bool {
 	return err == nil && lock.Whence == unix.SEEK_END
 }
 
-// mountGuest implements jobfs.Guest. Once the rank is disconnected, its requests need no reply.
+// mountGuest implements fsclient.Guest. Once the rank is disconnected, its requests need no reply.
 type mountGuest struct{ rank *Rank }
 
 func (g mountGuest) CorrectOffset(threadID, descriptor int, assumedOffset, trueOffset uint64, reply func()) {

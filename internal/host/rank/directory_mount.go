@@ -5,7 +5,7 @@ import (
 	"errors"
 	"os"
 
-	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 )
 
 // UseDirectory implements worker.DirectoryMounter.
@@ -17,7 +17,7 @@ func (g *group) UseDirectory(ctx context.Context, use func(mountPath string) err
 	defer os.Remove(mountPath)
 	job := g.config.Job
 	// No rank has this index, so the mount takes over no rank's locks or unlinked files.
-	mount, err := g.files.Mount(ctx, jobfs.MountConfig{Rank: len(job.Ranks), Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), RunsDuringCuts: true})
+	mount, err := g.files.Mount(ctx, fsclient.MountConfig{Rank: len(job.Ranks), Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), RunsDuringCuts: true})
 	if err != nil {
 		return err
 	}

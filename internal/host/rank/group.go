@@ -25,7 +25,7 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
-	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 )
 
@@ -61,7 +61,7 @@ type group struct {
 	shared  *sharedClient
 	network *vnet.Job
 	pmi     *pmi.Server
-	files   *jobfs.Client
+	files   *fsclient.Client
 	hold    holdState
 	// batch is set once the rank of a batch job has been added.
 	batch atomic.Pointer[zone.BatchGroup]
@@ -88,7 +88,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 		return nil, err
 	}
 	g.pmi = pmi.NewServer(pmi.ServerConfig{JobID: job.Id, RankCount: job.Spec.CountRanks(), RanksPerNode: job.Spec.GetVMSize(), Backend: g.shared, Logger: g.logger})
-	g.files = jobfs.NewClient(jobfs.ClientConfig{
+	g.files = fsclient.New(fsclient.Config{
 		Volume: config.Volume, DialVolume: g.shared.dialVolume, Address: job.Addresses[h.Name].GetControl(),
 		Dial: g.dialDirectory, CacheDirectory: filepath.Join(config.Directory, "cache"),
 		Logger: g.logger, OnFailure: g.reportBroken, OnSlowVolume: config.OnSlowVolume,

@@ -4,14 +4,14 @@ import (
 	"context"
 
 	"github.com/gang-cluster/gang/internal/runtime/vm"
-	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 )
 
 // resolveJobFiles implements vm.Config.ResolveJobFiles.
 func (r *Rank) resolveJobFiles(ctx context.Context, files []vm.JobFile) error {
-	saved := make([]jobfs.SavedFile, len(files))
+	saved := make([]fsclient.SavedFile, len(files))
 	for index, file := range files {
-		saved[index] = jobfs.SavedFile(file)
+		saved[index] = fsclient.SavedFile(file)
 	}
 	err := r.mount.ResolveFiles(ctx, saved)
 	for index, file := range saved {

@@ -25,7 +25,7 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
-	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 )
 
 const (
@@ -52,7 +52,7 @@ type Rank struct {
 
 	directory string
 	members   []*member
-	mount     *jobfs.Mount
+	mount     *fsclient.Mount
 	vmConfig  vm.Config
 	// sharedMemory is set in a restored VM with several ranks.
 	sharedMemory *zone.SharedMemory
@@ -121,7 +121,7 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 	if err := os.Mkdir(mountPath, 0o700); err != nil {
 		return err
 	}
-	mountConfig := jobfs.MountConfig{Rank: r.index, Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), Restoring: isRestored}
+	mountConfig := fsclient.MountConfig{Rank: r.index, Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), Restoring: isRestored}
 	mountConfig.ReportsMappings, mountConfig.Guest = r.hasOtherVMs(), mountGuest{r}
 	if members := r.listSlotMembers(); len(members) == 1 { // Otherwise one rank would serve the others.
 		mountConfig.CallerCPUs = members[0].slot

@@ -8,7 +8,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
-	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsvolume"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
@@ -35,7 +35,7 @@ type operation struct {
 	// detachedSave is closed at the end of a save that runDetachably has left running.
 	detachedSave <-chan struct{}
 	// volumeSnapshot is nil unless a cut has captured files on this host, which then had volumeRanks.
-	volumeSnapshot *jobfs.VolumeSnapshot
+	volumeSnapshot *fsvolume.Snapshot
 	volumeRanks    []int
 	// arrivingVolume is the source's volume, if the migration brings it here.
 	arrivingVolume *loadedVolume

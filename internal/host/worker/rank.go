@@ -10,7 +10,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/storage/hostfile"
-	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsvolume"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
@@ -20,13 +20,13 @@ type GroupConfig struct {
 	// Directory is private to the group, and is removed after Close.
 	Directory string
 	// Volume receives what the ranks write to the job directory.
-	Volume *jobfs.Volume
+	Volume *fsvolume.Volume
 	// HostFiles holds the read-only files that the ranks have mapped or open.
 	HostFiles *hostfile.Set
 	// OnFailure reports that the incarnation cannot continue. OnExit reports that a rank has exited.
 	OnFailure func(*workerpb.Failure)
 	OnExit    func()
-	// OnSlowVolume is for jobfs.ClientConfig.
+	// OnSlowVolume is for fsclient.Config.
 	OnSlowVolume func(address string)
 }
 

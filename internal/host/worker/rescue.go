@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
-	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsvolume"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
@@ -57,7 +57,7 @@ func (j *job) forkSeries(current *operation, m *member) (*imageSeries, error) {
 }
 
 // copyVolume is writeVolume for a rescue.
-func (j *job) copyVolume(ctx context.Context, current *operation, snapshot *jobfs.VolumeSnapshot, streamTo string) (*store.Image, uint64, error) {
+func (j *job) copyVolume(ctx context.Context, current *operation, snapshot *fsvolume.Snapshot, streamTo string) (*store.Image, uint64, error) {
 	defer snapshot.Discard()
 	writer, err := current.rescueStore.NewWriter(ctx, j.id, nil, store.WriterOptions{StreamTo: streamTo})
 	if err != nil {

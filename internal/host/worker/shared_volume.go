@@ -13,7 +13,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
-	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsvolume"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 	"github.com/gang-cluster/gang/internal/storage/store"
@@ -21,7 +21,7 @@ import (
 
 // volume is the part of the job directory that is on this host. Only a host with ranks has objects in it.
 type volume struct {
-	*jobfs.Volume
+	*fsvolume.Volume
 
 	mu sync.Mutex
 	// newestReference names the image from which the next one is expected to descend.
@@ -35,7 +35,7 @@ type volume struct {
 }
 
 func (j *job) newVolume(description *gangpb.Job) *volume {
-	return &volume{pinned: map[uint64]*workerpb.VolumeCopies{}, Volume: jobfs.NewVolume(jobfs.VolumeConfig{
+	return &volume{pinned: map[uint64]*workerpb.VolumeCopies{}, Volume: fsvolume.New(fsvolume.Config{
 		ScratchDirectory: filepath.Join(j.directory, "volume"),
 		AdmitWrite:       j.newDiskGuard(description.Spec),
 		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
@@ -73,7 +73,7 @@ func (j *job) restoreVolumes(ctx context.Context, description *gangpb.Job) error
 type loadedVolume struct {
 	image *store.Image
 	// objects has its own handle of image.
-	objects *jobfs.VolumeImage
+	objects *fsvolume.VolumeImage
 }
 
 // loadVolume takes ownership of image.
@@ -81,7 +81,7 @@ func loadVolume(ctx context.Context, image *store.Image) (*loadedVolume, error) 
 	loaded := &loadedVolume{image: image}
 	handle, err := image.Reopen()
 	if err == nil {
-		loaded.objects, err = jobfs.LoadVolumeImage(ctx, handle)
+		loaded.objects, err = fsvolume.LoadVolumeImage(ctx, handle)
 	}
 	if err != nil {
 		image.Close()
@@ -141,8 +141,8 @@ func (v *volume) recordImage(image, base *store.Image) {
 }
 
 // writeVolume calls record with the new image and its base before a later snapshot is written.
-func writeVolume(ctx context.Context, images *imageSeries, snapshot *jobfs.VolumeSnapshot, record func(image, base *store.Image)) (written *store.Image, storedBytes uint64, err error) {
-	err = snapshot.Write(ctx, func(baseImage jobfs.Image, fill func(sparse.Writer) error) (jobfs.Image, error) {
+func writeVolume(ctx context.Context, images *imageSeries, snapshot *fsvolume.Snapshot, record func(image, base *store.Image)) (written *store.Image, storedBytes uint64, err error) {
+	err = snapshot.Write(ctx, func(baseImage fsvolume.Image, fill func(sparse.Writer) error) (fsvolume.Image, error) {
 		base, _ := baseImage.(*store.Image)
 		writer, err := images.store.NewWriter(ctx, images.jobID, base, store.WriterOptions{StreamTo: images.streamTo})
 		if err != nil {

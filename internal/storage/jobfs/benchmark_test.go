@@ -18,21 +18,21 @@ import (
 )
 
 // runWithRoundTrips runs benchmark on one host, without delay and with a round trip of 3 ms.
-func runWithRoundTrips(b *testing.B, files map[string]string, benchmark func(*testing.B, *testJob, testMount)) {
+func runWithRoundTrips(b *testing.B, files map[string]string, benchmark func(*testing.B, *TestJob, TestMount)) {
 	for _, roundTrip := range []time.Duration{0, 3 * time.Millisecond} {
 		b.Run(fmt.Sprint("rtt=", roundTrip), func(b *testing.B) {
-			job := startJob(b, createFiles(b.TempDir(), files))
+			job := StartJob(b, CreateFiles(b.TempDir(), files))
 			job.roundTrip = roundTrip
-			benchmark(b, job, job.mount(0, 0))
+			benchmark(b, job, job.Mount(0, 0))
 		})
 	}
 }
 
 // disableLeases makes the server treat every inode as contended.
-func disableLeases(job *testJob) {
+func disableLeases(job *TestJob) {
 	job.server.mu.Lock()
 	defer job.server.mu.Unlock()
-	for _, node := range job.server.tree.inodes {
+	for _, node := range job.server.tree.Inodes {
 		node.getSharing().contendedUntil = time.Now().Add(time.Hour)
 	}
 }
@@ -41,18 +41,18 @@ func BenchmarkOperation(b *testing.B) {
 	small, large := make([]byte, 100), make([]byte, 1<<20)
 	for _, operation := range []struct {
 		name string
-		run  func(mount testMount, descriptor, index int)
+		run  func(mount TestMount, descriptor, index int)
 	}{
-		{"stat", func(mount testMount, _, _ int) { check(unix.Stat(mount.getPath("file"), &unix.Stat_t{})) }},
-		{"open", func(mount testMount, _, _ int) { check(unix.Close(mount.open("file", unix.O_RDONLY))) }},
-		{"create", func(mount testMount, _, index int) { mount.writeText(fmt.Sprint(index), "text") }},
-		{"read100B", func(_ testMount, descriptor, _ int) { must(unix.Pread(descriptor, small, 0)) }},
-		{"write100B", func(_ testMount, descriptor, _ int) { must(unix.Write(descriptor, small)) }},
-		{"write1MiB", func(_ testMount, descriptor, index int) { must(unix.Pwrite(descriptor, large, int64(index%512)<<20)) }},
+		{"stat", func(mount TestMount, _, _ int) { Check(unix.Stat(mount.GetPath("file"), &unix.Stat_t{})) }},
+		{"open", func(mount TestMount, _, _ int) { Check(unix.Close(mount.open("file", unix.O_RDONLY))) }},
+		{"create", func(mount TestMount, _, index int) { mount.WriteText(fmt.Sprint(index), "text") }},
+		{"read100B", func(_ TestMount, descriptor, _ int) { Must(unix.Pread(descriptor, small, 0)) }},
+		{"write100B", func(_ TestMount, descriptor, _ int) { Must(unix.Write(descriptor, small)) }},
+		{"write1MiB", func(_ TestMount, descriptor, index int) { Must(unix.Pwrite(descriptor, large, int64(index%512)<<20)) }},
 	} {
 		for _, hasLeases := range []bool{true, false} {
 			b.Run(fmt.Sprint(operation.name, "/leases=", hasLeases), func(b *testing.B) {
-				runWithRoundTrips(b, map[string]string{"file": string(small)}, func(b *testing.B, job *testJob, mount testMount) {
+				runWithRoundTrips(b, map[string]string{"file": string(small)}, func(b *testing.B, job *TestJob, mount TestMount) {
 					if !hasLeases {
 						disableLeases(job)
 					}
@@ -90,31 +90,31 @@ func BenchmarkDiscardedWrite(b *testing.B) {
 		b.Skip(err)
 	}
 	var server sync.WaitGroup
-	server.Go(func() { check(device.Serve()) })
-	descriptor := must(unix.Open(filepath.Join(directory, "file"), unix.O_WRONLY|unix.O_CLOEXEC, 0))
+	server.Go(func() { Check(device.Serve()) })
+	descriptor := Must(unix.Open(filepath.Join(directory, "file"), unix.O_WRONLY|unix.O_CLOEXEC, 0))
 	for _, size := range []int{100, 64 << 10, 1 << 20} {
 		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) {
 			for data := createRandomBytes(1, size); b.Loop(); {
-				must(unix.Write(descriptor, data))
+				Must(unix.Write(descriptor, data))
 			}
 		})
 	}
-	check(errors.Join(unix.Close(descriptor), device.Close(), fusedev.Unmount(directory)))
+	Check(errors.Join(unix.Close(descriptor), device.Close(), fusedev.Unmount(directory)))
 	server.Wait()
 }
 
 func BenchmarkFirstSequentialRead(b *testing.B) {
 	const size = 64 << 20
-	runWithRoundTrips(b, map[string]string{"file": string(createRandomBytes(1, size))}, func(b *testing.B, job *testJob, _ testMount) {
+	runWithRoundTrips(b, map[string]string{"file": string(createRandomBytes(1, size))}, func(b *testing.B, job *TestJob, _ TestMount) {
 		b.SetBytes(size)
 		buffer := make([]byte, 128<<10)
 		for b.Loop() {
-			mount := job.mount(1, 1) // The host's cache ends with its last mount.
+			mount := job.Mount(1, 1) // The host's cache ends with its last mount.
 			descriptor := mount.open("file", unix.O_RDONLY)
-			for must(unix.Read(descriptor, buffer)) > 0 {
+			for Must(unix.Read(descriptor, buffer)) > 0 {
 			}
-			check(unix.Close(descriptor))
-			check(mount.Unmount())
+			Check(unix.Close(descriptor))
+			Check(mount.Unmount())
 		}
 	})
 }
@@ -122,19 +122,19 @@ func BenchmarkFirstSequentialRead(b *testing.B) {
 // BenchmarkStart256Ranks mounts 64 ranks on each of 4 hosts, and runs a copy of bash on every mount.
 func BenchmarkStart256Ranks(b *testing.B) {
 	input := b.TempDir()
-	check(os.WriteFile(filepath.Join(input, "model"), must(os.ReadFile(must(exec.LookPath("bash")))), 0o755))
-	job := startJob(b, input)
+	Check(os.WriteFile(filepath.Join(input, "model"), Must(os.ReadFile(Must(exec.LookPath("bash")))), 0o755))
+	job := StartJob(b, input)
 	job.roundTrip = 3 * time.Millisecond
 	for b.Loop() {
 		memoryBefore := measureLiveMemory()
 		var ranks sync.WaitGroup
 		for rank := range 256 {
-			ranks.Go(func() { check(job.mount(rank/64, rank).runShell("exec ./model -c :").Run()) })
+			ranks.Go(func() { Check(job.Mount(rank/64, rank).RunShell("exec ./model -c :").Run()) })
 		}
 		ranks.Wait()
 		b.ReportMetric((measureLiveMemory()-memoryBefore)/256, "idle-B/mount")
 		b.StopTimer()
-		job.restart()
+		job.Restart()
 		b.StartTimer()
 	}
 }
@@ -152,8 +152,8 @@ func BenchmarkSnapshot20000Files(b *testing.B) {
 	for index := range 20_000 {
 		files[fmt.Sprint(index)] = ""
 	}
-	job := startJob(b, createFiles(b.TempDir(), files))
+	job := StartJob(b, CreateFiles(b.TempDir(), files))
 	for b.Loop() {
-		must(job.server.Snapshot()).Discard()
+		Must(job.server.Snapshot()).Discard()
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 )
 
 // testCPUs binds no thread.
@@ -28,15 +30,15 @@ func (c *testCPUs) AddServiceTime(used time.Duration) { c.serviceTime.Add(int64(
 func TestRequestsAreServedWhetherOrNotTheCallersCPUsAreAvailable(t *testing.T) {
 	cpus := &testCPUs{}
 	cpus.isRefusing.Store(true)
-	mount := startJob(t, t.TempDir()).mountWithConfig(0, MountConfig{CallerCPUs: cpus})
+	mount := StartJob(t, t.TempDir()).MountWithConfig(0, fsclient.MountConfig{CallerCPUs: cpus})
 	useFile := func() {
-		mount.writeText("file", "text")
-		expectEqual(t, "contents", mount.readText("file"), "text")
+		mount.WriteText("file", "text")
+		ExpectEqual(t, "contents", mount.ReadText("file"), "text")
 	}
 	for range 100 {
 		useFile()
 	}
-	expectEqual(t, "bindings to refusing CPUs", cpus.bindCount.Load(), 0)
+	ExpectEqual(t, "bindings to refusing CPUs", cpus.bindCount.Load(), 0)
 
 	cpus.isRefusing.Store(false)
 	waitUntil(t, "a bound thread has reported its time", func() bool {

@@ -7,17 +7,17 @@ import (
 )
 
 func TestOwnFileReopensWithoutTheServerWhileOthersChangeItsDirectory(t *testing.T) {
-	job := startJob(t, createFiles(t.TempDir(), map[string]string{"output/input": ""}))
-	owner, other := job.mount(0, 0), job.mount(1, 1)
-	owner.writeText("output/log", "a")
-	other.writeText("output/other", "")
-	other.writeText("other", "")
-	check(inspectServer(job, func(*Server) error { // The server answers nothing meanwhile.
+	job := StartJob(t, CreateFiles(t.TempDir(), map[string]string{"output/input": ""}))
+	owner, other := job.Mount(0, 0), job.Mount(1, 1)
+	owner.WriteText("output/log", "a")
+	other.WriteText("output/other", "")
+	other.WriteText("other", "")
+	Check(inspectServer(job, func(*Server) error { // The server answers nothing meanwhile.
 		descriptor := owner.open("output/log", unix.O_WRONLY|unix.O_APPEND)
-		must(unix.Write(descriptor, []byte("b")))
+		Must(unix.Write(descriptor, []byte("b")))
 		return unix.Close(descriptor)
 	}))
-	expectEqual(t, "contents", other.readText("output/log"), "ab")
+	ExpectEqual(t, "contents", other.ReadText("output/log"), "ab")
 }
 
 func TestCachedNamesEndWithEachChange(t *testing.T) {
@@ -27,13 +27,13 @@ func TestCachedNamesEndWithEachChange(t *testing.T) {
 		"rm -r a; mkdir -p a/b; touch a/b/file": nil,
 	} {
 		for changingHost := range 2 {
-			job := startJob(t, createFiles(t.TempDir(), map[string]string{"a/b/file": "old"}))
-			reader := job.mount(0, 0)
-			expectEqual(t, "contents", reader.readText("a/b/file"), "old")
-			check(job.mount(changingHost, 1).runShell(script).Run())
-			contents, err := readPath(reader.getPath("a/b/file"))
-			expectEqual(t, "error after "+script, err, expected)
-			expectEqual(t, "contents after "+script, string(contents), "")
+			job := StartJob(t, CreateFiles(t.TempDir(), map[string]string{"a/b/file": "old"}))
+			reader := job.Mount(0, 0)
+			ExpectEqual(t, "contents", reader.ReadText("a/b/file"), "old")
+			Check(job.Mount(changingHost, 1).RunShell(script).Run())
+			contents, err := ReadPath(reader.GetPath("a/b/file"))
+			ExpectEqual(t, "error after "+script, err, expected)
+			ExpectEqual(t, "contents after "+script, string(contents), "")
 		}
 	}
 }

@@ -5,7 +5,8 @@
 // one FUSE Mount per rank, and one Volume. A range of a file is in an object of some host's volume, in a
 // shared input, or else in the file's slot in the server's image. ImportInput creates the first image from
 // the user's directory; MergeVolumes and ExportChanges bring the job's changes back. Package transfer is
-// the user's end of both.
+// the user's end of both. This package has the server and the tree, package fsclient the Client and the Mount, package
+// fsvolume the Volume, and package chains the input of a job that runs after others.
 //
 // The kernel caches no names, attributes or file contents, except the pages and size of a mapped file and the
 // position of a directory, which the server keeps current.
@@ -31,10 +32,5 @@
 //   - Only lock waits are interruptible, because every other request may already have been applied.
 //   - Inode numbers are never reused, and are the same on all mounts and after a restart.
 //
-// Lock order: Client.mu, the FUSE device's read lock, Mount.mu, localFile.writeMu, connection.mu, object.mu,
-// Volume.mu. Server.mu is independent of these, and is held during no I/O. connection.mu is not held
-// during network I/O on a job-directory connection.
-//
-// The process that serves a mount must not access files in it: if it were killed during such an
-// access, it could never exit. Only the isolated threads of package fusedev are exempt.
+// Server.mu is independent of a client's locks, and is held during no I/O.
 package jobfs

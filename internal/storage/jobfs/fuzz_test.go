@@ -16,12 +16,12 @@ import (
 )
 
 func createSeedDirectory(f *testing.F) string {
-	return createFiles(f.TempDir(), map[string]string{"a/b": "text", "a/c": "-> b", "d": ""})
+	return CreateFiles(f.TempDir(), map[string]string{"a/b": "text", "a/c": "-> b", "d": ""})
 }
 
 func addSeedStream(f *testing.F) {
 	var stream bytes.Buffer
-	check(transfer.PackInput(context.Background(), createSeedDirectory(f), &stream, transfer.PackOptions{}))
+	Check(transfer.PackInput(context.Background(), createSeedDirectory(f), &stream, transfer.PackOptions{}))
 	f.Add(stream.Bytes())
 }
 
@@ -41,25 +41,25 @@ func FuzzImportInput(f *testing.F) {
 func FuzzApplyChanges(f *testing.F) {
 	addSeedStream(f)
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		parent := createFiles(t.TempDir(), map[string]string{"outside/b": "kept", "output/a": "-> ../outside"})
+		parent := CreateFiles(t.TempDir(), map[string]string{"outside/b": "kept", "output/a": "-> ../outside"})
 		_, _ = transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), filepath.Join(parent, "output"))
-		expectEqual(t, "entries beside the output directory", len(must(os.ReadDir(parent))), 2)
-		expectTree(t, filepath.Join(parent, "outside"), map[string]string{"b": `644 "kept"`})
+		ExpectEqual(t, "entries beside the output directory", len(Must(os.ReadDir(parent))), 2)
+		ExpectTree(t, filepath.Join(parent, "outside"), map[string]string{"b": `644 "kept"`})
 	})
 }
 
 func FuzzDecodeTree(f *testing.F) {
-	_, saved, err := readTree(context.Background(), packAndImport(createSeedDirectory(f), transfer.PackOptions{}))
-	check(err)
-	f.Add(must(proto.Marshal(saved)))
+	_, saved, err := ReadTree(context.Background(), PackAndImport(createSeedDirectory(f), transfer.PackOptions{}))
+	Check(err)
+	f.Add(Must(proto.Marshal(saved)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		saved := &jobfspb.Tree{}
 		if proto.Unmarshal(encoded, saved) != nil {
 			return
 		}
 		if decoded, err := decodeTree(saved); err == nil {
-			findChanges(decoded, &jobfspb.InputManifest{}, changeOptions{})
-			expectEqual(t, "inode count after encoding", len(must(decodeTree(decoded.encode())).inodes), len(saved.Inodes))
+			FindChanges(decoded, &jobfspb.InputManifest{}, ChangeOptions{})
+			ExpectEqual(t, "inode count after encoding", len(Must(decodeTree(decoded.Encode())).Inodes), len(saved.Inodes))
 		}
 	})
 }

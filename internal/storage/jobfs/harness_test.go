@@ -24,6 +24,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsvolume"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -62,31 +64,31 @@ func TestMain(m *testing.M) {
 	os.Exit(command.ProcessState.ExitCode())
 }
 
-// must returns value, and panics if a step that the test relies on has failed.
-func must[T any](value T, err error) T {
-	check(err)
+// Must returns value, and panics if a step that the test relies on has failed.
+func Must[T any](value T, err error) T {
+	Check(err)
 	return value
 }
 
-func check(err error) {
+func Check(err error) {
 	if err != nil {
 		panic(err)
 	}
 }
 
-// testJob is a server with one client for each host.
-type testJob struct {
+// TestJob is a server with one client for each host.
+type TestJob struct {
 	directory string
-	// workingDirectory and roots are those of the job's spec.
-	workingDirectory string
-	roots            []transfer.Root
-	image            *sparsetest.Image
-	// volumeImages belong to image.
-	volumeImages   []*sparsetest.Image
+	// WorkingDirectory and roots are those of the job's spec.
+	WorkingDirectory string
+	Roots            []transfer.Root
+	Image            *sparsetest.Image
+	// VolumeImages belong to image.
+	VolumeImages   []*sparsetest.Image
 	server         *Server
 	publishedPaths PublishedPaths
-	// laterOutput, if set, is the image behind which the job has been resumed.
-	laterOutput *sparsetest.Image
+	// LaterOutput, if set, is the image behind which the job has been resumed.
+	LaterOutput *sparsetest.Image
 	// roundTrip delays every connection that is dialed afterwards.
 	roundTrip time.Duration
 	// failures and fatalErrors receive the callbacks of the server and the clients.
@@ -95,45 +97,45 @@ type testJob struct {
 	watchdog              *time.Timer
 
 	mu          sync.Mutex
-	clients     map[int]*Client
-	volumes     map[int]*Volume
+	clients     map[int]*fsclient.Client
+	volumes     map[int]*fsvolume.Volume
 	serverConns []net.Conn
 }
 
-func packAndImport(directory string, options transfer.PackOptions) *sparsetest.Image {
-	options.Roots = must(transfer.FindRoots(context.Background(), directory, transfer.RootRequest{}, options)).Roots
+func PackAndImport(directory string, options transfer.PackOptions) *sparsetest.Image {
+	options.Roots = Must(transfer.FindRoots(context.Background(), directory, transfer.RootRequest{}, options)).Roots
 	var stream bytes.Buffer
-	check(transfer.PackInput(context.Background(), directory, &stream, options))
+	Check(transfer.PackInput(context.Background(), directory, &stream, options))
 	writer := sparsetest.NewWriter(nil)
-	check(ImportInput(context.Background(), &stream, writer, 0))
+	Check(ImportInput(context.Background(), &stream, writer, 0))
 	return writer.Finish()
 }
 
-func exportAndApply(image sparse.Reader, outputDirectory string, roots ...transfer.Root) transfer.Summary {
+func ExportAndApply(image sparse.Reader, outputDirectory string, roots ...transfer.Root) transfer.Summary {
 	var stream bytes.Buffer
-	check(ExportChanges(context.Background(), image, &stream))
-	return must(transfer.ApplyChanges(context.Background(), &stream, outputDirectory, roots...))
+	Check(ExportChanges(context.Background(), image, &stream))
+	return Must(transfer.ApplyChanges(context.Background(), &stream, outputDirectory, roots...))
 }
 
-func (j *testJob) applyOutput(outputDirectory string) transfer.Summary {
-	return exportAndApply(j.mergeImages(), outputDirectory, j.roots...)
+func (j *TestJob) ApplyOutput(outputDirectory string) transfer.Summary {
+	return ExportAndApply(j.MergeImages(), outputDirectory, j.Roots...)
 }
 
-func startJob(t testing.TB, inputDirectory string) *testJob {
+func StartJob(t testing.TB, inputDirectory string) *TestJob {
 	t.Helper()
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.R_OK|unix.W_OK) != nil {
 		t.Skip("mounting needs root and /dev/fuse")
 	}
-	j := &testJob{directory: t.TempDir(), image: packAndImport(inputDirectory, transfer.PackOptions{}), failures: make(chan error, 64), fatalErrors: make(chan error, 64)}
-	j.workingDirectory, j.roots = inputDirectory, must(transfer.FindRoots(context.Background(), inputDirectory, transfer.RootRequest{}, transfer.PackOptions{})).Roots
-	j.startServer()
+	j := &TestJob{directory: t.TempDir(), Image: PackAndImport(inputDirectory, transfer.PackOptions{}), failures: make(chan error, 64), fatalErrors: make(chan error, 64)}
+	j.WorkingDirectory, j.Roots = inputDirectory, Must(transfer.FindRoots(context.Background(), inputDirectory, transfer.RootRequest{}, transfer.PackOptions{})).Roots
+	j.StartServer()
 	j.watchdog = time.AfterFunc(hangTimeout, func() {
 		t.Errorf("the server received no request for %s", hangTimeout)
 		j.closeClients()
 	})
 	t.Cleanup(func() {
 		defer j.watchdog.Stop()
-		j.stop()
+		j.Stop()
 	})
 	return j
 }
@@ -143,19 +145,19 @@ func newTestBaseReader() *livebase.Reader {
 	return livebase.NewReader(livebase.Config{IsHidden: func(truePath string) bool { return strings.Contains(truePath+"/", "/secret/") }})
 }
 
-func (j *testJob) startServer() {
+func (j *TestJob) StartServer() {
 	var readLaterOutput func(func(sparse.Reader) error) error
-	if j.laterOutput != nil {
-		readLaterOutput = func(read func(sparse.Reader) error) error { return read(j.laterOutput) }
+	if j.LaterOutput != nil {
+		readLaterOutput = func(read func(sparse.Reader) error) error { return read(j.LaterOutput) }
 	}
-	j.server = must(NewServer(context.Background(), ServerConfig{
+	j.server = Must(NewServer(context.Background(), ServerConfig{
 		Base: newTestBaseReader(), ReadLaterOutput: readLaterOutput, PublishedPaths: j.publishedPaths,
-		Image: j.image, ScratchDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
+		Image: j.Image, ScratchDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
 		OnFailure: func(err error) { j.failures <- err }, OnFatal: func(err error) { j.fatalErrors <- err },
 	}))
 }
 
-func (j *testJob) closeClients() {
+func (j *TestJob) closeClients() {
 	j.mu.Lock()
 	clients := j.clients
 	j.clients = nil
@@ -165,7 +167,7 @@ func (j *testJob) closeClients() {
 	}
 }
 
-func (j *testJob) stop() {
+func (j *TestJob) Stop() {
 	j.closeClients()
 	j.server.Close()
 	for _, volume := range j.volumes {
@@ -175,10 +177,10 @@ func (j *testJob) stop() {
 	j.connections.Wait()
 }
 
-// restart replaces the server with one for the last accepted snapshot.
-func (j *testJob) restart() {
-	j.stop()
-	j.startServer()
+// Restart replaces the server with one for the last accepted snapshot.
+func (j *TestJob) Restart() {
+	j.Stop()
+	j.StartServer()
 }
 
 // testImage is an image that needs no closing.
@@ -187,44 +189,44 @@ type testImage struct{ *sparsetest.Image }
 func (testImage) Close() {}
 
 // openVolumeLocked creates the volume of a host. The first one of an incarnation imports all saved images.
-func (j *testJob) openVolumeLocked(host int) *Volume {
-	volume := NewVolume(VolumeConfig{ScratchDirectory: j.directory, OnFailure: func(err error) { j.failures <- err }})
+func (j *TestJob) openVolumeLocked(host int) *fsvolume.Volume {
+	volume := fsvolume.New(fsvolume.Config{ScratchDirectory: j.directory, OnFailure: func(err error) { j.failures <- err }})
 	if j.volumes == nil {
-		j.volumes = map[int]*Volume{}
-		for _, image := range j.volumeImages {
-			volume.Import(must(LoadVolumeImage(context.Background(), testImage{image})))
+		j.volumes = map[int]*fsvolume.Volume{}
+		for _, image := range j.VolumeImages {
+			volume.Import(Must(fsvolume.LoadVolumeImage(context.Background(), testImage{image})))
 		}
 	}
 	j.volumes[host] = volume
 	return volume
 }
 
-func (j *testJob) getVolume(host int) *Volume {
+func (j *TestJob) getVolume(host int) *fsvolume.Volume {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.volumes[host]
 }
 
 // moveVolume does what the migration of a host's last rank does.
-func (j *testJob) moveVolume(source, destination int) {
-	if snapshot := must(j.getVolume(source).Snapshot()); snapshot != nil {
+func (j *TestJob) moveVolume(source, destination int) {
+	if snapshot := Must(j.getVolume(source).Snapshot()); snapshot != nil {
 		image, _ := writeTestVolume(snapshot)
-		j.getVolume(destination).Import(must(LoadVolumeImage(context.Background(), testImage{image})))
+		j.getVolume(destination).Import(Must(fsvolume.LoadVolumeImage(context.Background(), testImage{image})))
 	}
 	j.getVolume(source).Clear()
 }
 
-func (j *testJob) dialVolume(_ context.Context, address string) (net.Conn, error) {
+func (j *TestJob) dialVolume(_ context.Context, address string) (net.Conn, error) {
 	clientConn, volumeConn := createSocketPair()
 	if j.roundTrip > 0 {
 		volumeConn = delayConn(volumeConn, j.roundTrip)
 	}
-	volume := j.getVolume(must(strconv.Atoi(address)))
+	volume := j.getVolume(Must(strconv.Atoi(address)))
 	j.connections.Go(func() { volume.ServeConn(volumeConn) })
 	return clientConn, nil
 }
 
-func (j *testJob) dial(context.Context) (net.Conn, error) {
+func (j *TestJob) dial(context.Context) (net.Conn, error) {
 	clientConn, serverConn := createSocketPair()
 	if j.roundTrip > 0 {
 		serverConn = delayConn(serverConn, j.roundTrip)
@@ -253,10 +255,10 @@ func (c watchedConn) Read(buffer []byte) (int, error) {
 
 func createSocketPair() (net.Conn, net.Conn) {
 	var conns [2]net.Conn
-	for index, descriptor := range must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)) {
+	for index, descriptor := range Must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)) {
 		file := os.NewFile(uintptr(descriptor), "socket")
-		conns[index] = must(net.FileConn(file))
-		check(file.Close())
+		conns[index] = Must(net.FileConn(file))
+		Check(file.Close())
 	}
 	return conns[0], conns[1]
 }
@@ -301,26 +303,27 @@ func delayConn(conn net.Conn, delay time.Duration) net.Conn {
 	return delayedConn{conn, reader}
 }
 
-// testMount is a Mount with helpers for paths in it.
-type testMount struct {
-	*Mount
+// TestMount is a Mount with helpers for paths in it.
+type TestMount struct {
+	*fsclient.Mount
+	Config fsclient.MountConfig
 }
 
-func (j *testJob) mount(host, rank int) testMount {
-	return j.mountWithConfig(host, MountConfig{Rank: rank, UID: testUID, GID: testUID})
+func (j *TestJob) Mount(host, rank int) TestMount {
+	return j.MountWithConfig(host, fsclient.MountConfig{Rank: rank, UID: testUID, GID: testUID})
 }
 
-func (j *testJob) mountWithConfig(host int, config MountConfig) testMount {
-	config.Path = must(os.MkdirTemp(j.directory, "mount"))
+func (j *TestJob) MountWithConfig(host int, config fsclient.MountConfig) TestMount {
+	config.Path = Must(os.MkdirTemp(j.directory, "mount"))
 	if config.CallerCPUs == nil && config.Rank%2 == 0 { // The other ranks poll.
 		config.CallerCPUs = &testCPUs{}
 	}
 	j.mu.Lock()
 	if j.clients == nil {
-		j.clients = map[int]*Client{}
+		j.clients = map[int]*fsclient.Client{}
 	}
 	if j.clients[host] == nil {
-		j.clients[host] = NewClient(ClientConfig{
+		j.clients[host] = fsclient.New(fsclient.Config{
 			Volume: j.openVolumeLocked(host), DialVolume: j.dialVolume, Address: strconv.Itoa(host),
 			Base: newTestBaseReader(), Dial: j.dial, CacheDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
 			OnFailure: func(err error) { j.failures <- err },
@@ -328,32 +331,32 @@ func (j *testJob) mountWithConfig(host int, config MountConfig) testMount {
 	}
 	client := j.clients[host]
 	j.mu.Unlock()
-	return testMount{must(client.Mount(context.Background(), config))}
+	return TestMount{Must(client.Mount(context.Background(), config)), config}
 }
 
-func (m testMount) getPath(name string) string { return filepath.Join(m.config.Path, name) }
+func (m TestMount) GetPath(name string) string { return filepath.Join(m.Config.Path, name) }
 
-func (m testMount) open(name string, flags int) int {
-	return must(unix.Open(m.getPath(name), flags|unix.O_CLOEXEC, 0o644))
+func (m TestMount) open(name string, flags int) int {
+	return Must(unix.Open(m.GetPath(name), flags|unix.O_CLOEXEC, 0o644))
 }
 
-func (m testMount) writeText(name, text string) {
+func (m TestMount) WriteText(name, text string) {
 	descriptor := m.open(name, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
-	must(unix.Write(descriptor, []byte(text)))
-	check(unix.Close(descriptor))
+	Must(unix.Write(descriptor, []byte(text)))
+	Check(unix.Close(descriptor))
 }
 
-func (m testMount) readText(name string) string { return string(must(readPath(m.getPath(name)))) }
+func (m TestMount) ReadText(name string) string { return string(Must(ReadPath(m.GetPath(name)))) }
 
-func (m testMount) flush() { check(m.Flush(context.Background())) }
+func (m TestMount) flush() { Check(m.Flush(context.Background())) }
 
-// runShell runs script in the mount. The shell changes the directory, because Go's vfork would
+// RunShell runs script in the mount. The shell changes the directory, because Go's vfork would
 // block the runtime while the child waits for this process's mount.
-func (m testMount) runShell(script string) *exec.Cmd {
-	return exec.Command("sh", "-ec", `cd "$0"; `+script, m.config.Path)
+func (m TestMount) RunShell(script string) *exec.Cmd {
+	return exec.Command("sh", "-ec", `cd "$0"; `+script, m.Config.Path)
 }
 
-func readPath(name string) ([]byte, error) {
+func ReadPath(name string) ([]byte, error) {
 	descriptor, err := unix.Open(name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -375,23 +378,23 @@ func readDescriptor(descriptor int) ([]byte, error) {
 
 func getInodeNumber(descriptor int) uint64 {
 	var status unix.Stat_t
-	check(unix.Fstat(descriptor, &status))
+	Check(unix.Fstat(descriptor, &status))
 	return status.Ino
 }
 
 // testCut is the snapshots of the server and of the volumes that are not empty.
 type testCut struct {
 	server  *Snapshot
-	volumes []*VolumeSnapshot
+	volumes []*fsvolume.Snapshot
 }
 
-func (j *testJob) takeCut(mounts ...testMount) *testCut {
+func (j *TestJob) takeCut(mounts ...TestMount) *testCut {
 	for _, mount := range mounts {
 		mount.flush()
 	}
-	cut := &testCut{server: must(j.server.Snapshot())}
+	cut := &testCut{server: Must(j.server.Snapshot())}
 	for _, host := range slices.Sorted(maps.Keys(j.volumes)) {
-		if snapshot := must(j.volumes[host].Snapshot()); snapshot != nil {
+		if snapshot := Must(j.volumes[host].Snapshot()); snapshot != nil {
 			cut.volumes = append(cut.volumes, snapshot)
 		}
 	}
@@ -405,11 +408,11 @@ func (c *testCut) discard() {
 	}
 }
 
-func writeTestVolume(snapshot *VolumeSnapshot) (image *sparsetest.Image, byteCount int) {
-	check(snapshot.Write(context.Background(), func(base Image, fill func(sparse.Writer) error) (Image, error) {
+func writeTestVolume(snapshot *fsvolume.Snapshot) (image *sparsetest.Image, byteCount int) {
+	Check(snapshot.Write(context.Background(), func(base fsvolume.Image, fill func(sparse.Writer) error) (fsvolume.Image, error) {
 		baseImage, _ := base.(testImage)
 		writer := sparsetest.NewWriter(baseImage.Image)
-		check(fill(writer))
+		Check(fill(writer))
 		image, byteCount = writer.Finish(), writer.CountWrittenBytes()
 		return testImage{image}, nil
 	}))
@@ -417,35 +420,35 @@ func writeTestVolume(snapshot *VolumeSnapshot) (image *sparsetest.Image, byteCou
 }
 
 // saveCut writes and accepts cut, and returns the number of bytes written.
-func (j *testJob) saveCut(cut *testCut) int {
-	writer := sparsetest.NewWriter(j.image)
-	check(cut.server.WriteTo(context.Background(), writer))
-	j.image = writer.Finish()
-	cut.server.Accept(j.image)
+func (j *TestJob) saveCut(cut *testCut) int {
+	writer := sparsetest.NewWriter(j.Image)
+	Check(cut.server.WriteTo(context.Background(), writer))
+	j.Image = writer.Finish()
+	cut.server.Accept(j.Image)
 	totalByteCount := writer.CountWrittenBytes()
 	if j.volumes != nil {
-		j.volumeImages = nil
+		j.VolumeImages = nil
 	}
 	for _, snapshot := range cut.volumes {
 		image, byteCount := writeTestVolume(snapshot)
-		j.volumeImages, totalByteCount = append(j.volumeImages, image), totalByteCount+byteCount
+		j.VolumeImages, totalByteCount = append(j.VolumeImages, image), totalByteCount+byteCount
 	}
 	return totalByteCount
 }
 
-func (j *testJob) checkpoint(mounts ...testMount) int { return j.saveCut(j.takeCut(mounts...)) }
+func (j *TestJob) Checkpoint(mounts ...TestMount) int { return j.saveCut(j.takeCut(mounts...)) }
 
-// mergeImages returns the directory of the last saved cut.
-func (j *testJob) mergeImages() sparse.Reader {
+// MergeImages returns the directory of the last saved cut.
+func (j *TestJob) MergeImages() sparse.Reader {
 	var volumes []sparse.Reader
-	for _, image := range j.volumeImages {
+	for _, image := range j.VolumeImages {
 		volumes = append(volumes, image)
 	}
-	return must(MergeVolumes(context.Background(), j.image, volumes))
+	return Must(MergeVolumes(context.Background(), j.Image, volumes))
 }
 
 // inspectServer calls inspect while the server is locked.
-func inspectServer[T any](j *testJob, inspect func(*Server) T) T {
+func inspectServer[T any](j *TestJob, inspect func(*Server) T) T {
 	j.server.mu.Lock()
 	defer j.server.mu.Unlock()
 	return inspect(j.server)
@@ -460,7 +463,7 @@ func waitUntil(t testing.TB, description string, isDone func() bool) {
 	}
 }
 
-func expectEqual[T comparable](t testing.TB, description string, actual, expected T) {
+func ExpectEqual[T comparable](t testing.TB, description string, actual, expected T) {
 	t.Helper()
 	if actual != expected {
 		t.Fatalf("%s: %v, expected %v", description, actual, expected)
@@ -474,17 +477,17 @@ func describeTree(root string) map[string]string {
 	visit = func(name string) {
 		var status unix.Stat_t
 		fullPath := filepath.Join(root, name)
-		check(unix.Lstat(fullPath, &status))
+		Check(unix.Lstat(fullPath, &status))
 		switch {
 		case dirformat.IsSymlink(status.Mode):
-			descriptions[name] = "-> " + must(os.Readlink(fullPath))
+			descriptions[name] = "-> " + Must(os.Readlink(fullPath))
 		case dirformat.IsPipe(status.Mode):
 			descriptions[name] = fmt.Sprintf("pipe %o", status.Mode&0o777)
 		case dirformat.IsRegular(status.Mode):
-			descriptions[name] = fmt.Sprintf("%o %s", status.Mode&0o777, summarizeBytes(must(readPath(fullPath))))
+			descriptions[name] = fmt.Sprintf("%o %s", status.Mode&0o777, summarizeBytes(Must(ReadPath(fullPath))))
 		case dirformat.IsDirectory(status.Mode):
 			descriptions[name] = fmt.Sprintf("directory %o", status.Mode&0o777)
-			for _, child := range must(os.ReadDir(fullPath)) {
+			for _, child := range Must(os.ReadDir(fullPath)) {
 				visit(filepath.Join(name, child.Name()))
 			}
 		}
@@ -501,21 +504,21 @@ func summarizeBytes(data []byte) string {
 	return fmt.Sprintf("%d bytes, checksum %x", len(data), crc32.ChecksumIEEE(data))
 }
 
-// createFiles writes each file, and creates a symbolic link for contents that begin with "-> ".
-func createFiles(root string, files map[string]string) string {
+// CreateFiles writes each file, and creates a symbolic link for contents that begin with "-> ".
+func CreateFiles(root string, files map[string]string) string {
 	for name, contents := range files {
 		fullPath := filepath.Join(root, name)
-		check(os.MkdirAll(filepath.Dir(fullPath), 0o755))
+		Check(os.MkdirAll(filepath.Dir(fullPath), 0o755))
 		if target, isLink := strings.CutPrefix(contents, "-> "); isLink {
-			check(os.Symlink(target, fullPath))
+			Check(os.Symlink(target, fullPath))
 		} else {
-			check(os.WriteFile(fullPath, []byte(contents), 0o644))
+			Check(os.WriteFile(fullPath, []byte(contents), 0o644))
 		}
 	}
 	return root
 }
 
-func expectTree(t testing.TB, root string, expected map[string]string) {
+func ExpectTree(t testing.TB, root string, expected map[string]string) {
 	t.Helper()
 	if difference := cmp.Diff(expected, describeTree(root)); difference != "" {
 		t.Fatalf("contents of %s (-expected +actual):\n%s", root, difference)

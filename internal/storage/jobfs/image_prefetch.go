@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -40,15 +41,15 @@ func runAhead[Result any](tasks iter.Seq[func() Result]) iter.Seq[Result] {
 	}
 }
 
-// savedFile is a regular file of a directory's image.
-type savedFile struct {
-	image sparse.Reader
-	// extent ends with the file.
-	extent sparse.Extent
+// SavedFile is a regular file of a directory's image.
+type SavedFile struct {
+	Image sparse.Reader
+	// Extent ends with the file.
+	Extent sparse.Extent
 }
 
-func getFileExtent(node *inode) sparse.Extent {
-	return sparse.Extent{Offset: getSlotExtent(node.slot).Offset, Length: node.size}
+func GetFileExtent(node *Inode) sparse.Extent {
+	return sparse.Extent{Offset: dirformat.GetSlotExtent(node.Slot).Offset, Length: node.size}
 }
 
 // filePart is data of a file, or an error, or else the end of the file.
@@ -61,11 +62,11 @@ type filePart struct {
 // filePrefetcher reads files in order, without their holes.
 type filePrefetcher struct {
 	next func() (filePart, bool)
-	// close must be called.
-	close func()
+	// Close must be called.
+	Close func()
 }
 
-func newFilePrefetcher(ctx context.Context, files []savedFile) *filePrefetcher {
+func NewFilePrefetcher(ctx context.Context, files []SavedFile) *filePrefetcher {
 	ctx, cancel := context.WithCancel(ctx)
 	listings := func(yield func(func() []func() filePart) bool) {
 		for _, file := range files {
@@ -83,30 +84,30 @@ func newFilePrefetcher(ctx context.Context, files []savedFile) *filePrefetcher {
 			}
 		}
 	}))
-	return &filePrefetcher{next: next, close: func() {
+	return &filePrefetcher{next: next, Close: func() {
 		cancel()
 		stop()
 	}}
 }
 
 // listReads returns a task for each part of the file, and one for its end.
-func (f savedFile) listReads(ctx context.Context) (reads []func() filePart) {
-	pages := sparse.Extent{Offset: f.extent.Offset, Length: (f.extent.Length + sparse.PageSize - 1) &^ (sparse.PageSize - 1)}
-	extents, err := f.image.ListExtents(ctx, pages)
+func (f SavedFile) listReads(ctx context.Context) (reads []func() filePart) {
+	pages := sparse.Extent{Offset: f.Extent.Offset, Length: (f.Extent.Length + sparse.PageSize - 1) &^ (sparse.PageSize - 1)}
+	extents, err := f.Image.ListExtents(ctx, pages)
 	for _, listed := range extents {
-		end := min(listed.End(), f.extent.End())
+		end := min(listed.End(), f.Extent.End())
 		for offset := listed.Offset; offset < end; offset += wire.MaxPayloadSize {
 			reads = append(reads, func() filePart {
 				data := wire.NewBuffer(int(min(wire.MaxPayloadSize, end-offset)))
-				return filePart{data, offset - f.extent.Offset, f.image.ReadAt(ctx, data.Bytes(), offset)}
+				return filePart{data, offset - f.Extent.Offset, f.Image.ReadAt(ctx, data.Bytes(), offset)}
 			})
 		}
 	}
 	return append(reads, func() filePart { return filePart{err: err} })
 }
 
-// readNextFile passes the parts of the next file to handler.
-func (p *filePrefetcher) readNextFile(handler transfer.DataHandler) error {
+// ReadNextFile passes the parts of the next file to handler.
+func (p *filePrefetcher) ReadNextFile(handler transfer.DataHandler) error {
 	for {
 		part, _ := p.next()
 		if part.err != nil || part.data == nil {

@@ -20,7 +20,7 @@ var ErrUploadedInput = errors.New("the job has an uploaded copy")
 // DeriveInput returns the input stream of a new job that has the live roots of the job in image, and stdin as its standard input.
 func DeriveInput(ctx context.Context, image sparse.Reader, stdin []byte) (*bytes.Buffer, error) {
 	manifest := &jobfspb.InputManifest{}
-	if err := sparse.ReadMessage(ctx, image, manifestExtent, dirformat.Version, manifest); err != nil {
+	if err := sparse.ReadMessage(ctx, image, dirformat.ManifestExtent, dirformat.Version, manifest); err != nil {
 		return nil, err
 	}
 	if index := slices.IndexFunc(manifest.Entries, func(entry *jobfspb.Entry) bool { return !dirformat.IsDirectory(entry.Mode) }); index >= 0 {

@@ -30,7 +30,7 @@ func importInput(ctx context.Context, stream *transfer.StreamReader, w sparse.Wr
 		return err
 	}
 	now := time.Now().UnixNano()
-	imported, nodes, err := buildInputTree(input.Entries, now)
+	imported, nodes, err := BuildInputTree(input.Entries, now)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func importInput(ctx context.Context, stream *transfer.StreamReader, w sparse.Wr
 		case entry.SharedInput != 0:
 			err = imported.importSharedInput(entry, node, sharedInputCount)
 		case transfer.HasContents(entry):
-			err = importContents(ctx, stream, entry, w, getSlotExtent(node.slot).Offset)
+			err = importContents(ctx, stream, entry, w, dirformat.GetSlotExtent(node.Slot).Offset)
 			node.size, node.modificationTime = entry.Size, entry.ModificationTime
 		case len(entry.HardLinkTarget) > 0:
 			entry.Size, entry.ModificationTime, entry.ContentDigest = node.size, node.modificationTime, digests[string(entry.HardLinkTarget)]
@@ -65,10 +65,10 @@ func importInput(ctx context.Context, stream *transfer.StreamReader, w sparse.Wr
 		return err
 	}
 	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.Entries, ImportTime: now}
-	if err := sparse.WriteMessage(ctx, w, manifestExtent, dirformat.Version, manifest); err != nil {
+	if err := sparse.WriteMessage(ctx, w, dirformat.ManifestExtent, dirformat.Version, manifest); err != nil {
 		return err
 	}
-	return writeTree(ctx, w, imported.encode())
+	return WriteTree(ctx, w, imported.Encode())
 }
 
 // importContents stores the stream's next file at start.
@@ -82,10 +82,10 @@ func importContents(ctx context.Context, stream *transfer.StreamReader, entry *j
 	return nil
 }
 
-// buildInputTree returns the tree of checked entries, and its inodes by path.
-func buildInputTree(entries []*jobfspb.Entry, now int64) (*tree, map[string]*inode, error) {
+// BuildInputTree returns the tree of checked entries, and its inodes by path.
+func BuildInputTree(entries []*jobfspb.Entry, now int64) (*Tree, map[string]*Inode, error) {
 	t := newTree(entries[0].Mode&^unix.S_IFMT, now)
-	nodes := map[string]*inode{".": t.inodes[rootInode]}
+	nodes := map[string]*Inode{".": t.Inodes[dirformat.RootInode]}
 	var totalBytes uint64
 	for _, entry := range entries[1:] {
 		node := nodes[string(entry.HardLinkTarget)]
@@ -101,7 +101,7 @@ func buildInputTree(entries []*jobfspb.Entry, now int64) (*tree, map[string]*ino
 				transfer.ErrInputTooLarge, entry.Path, dirformat.MaxInputBytes, dirformat.MaxMetadataBytes)
 		}
 		name := string(entry.Path)
-		t.addLink(nodes[path.Dir(name)], path.Base(name), node, now).isInput = true
+		t.addLink(nodes[path.Dir(name)], path.Base(name), node, now).IsInput = true
 		if nodes[name] = node; entry.IsInputMountPoint {
 			t.inputMountPoint = node.number
 		}
@@ -109,14 +109,14 @@ func buildInputTree(entries []*jobfspb.Entry, now int64) (*tree, map[string]*ino
 	// Adding an entry changes its directory's time, so the times are set last.
 	for _, entry := range entries {
 		nodes[string(entry.Path)].modificationTime, nodes[string(entry.Path)].groupID = entry.ModificationTime, entry.GroupId
-		if node := nodes[string(entry.Path)]; len(entry.BasePath) > 0 && (node.children != nil || dirformat.IsRegular(node.mode)) {
-			node.base, t.hasLiveBase = &baseState{reference: &jobfspb.BaseReference{Path: entry.BasePath}}, true
-			if node.children == nil {
-				node.links[0].isBase, node.links[0].isInput = true, false
+		if node := nodes[string(entry.Path)]; len(entry.BasePath) > 0 && (node.Children != nil || dirformat.IsRegular(node.Mode)) {
+			node.Base, t.HasLiveBase = &baseState{reference: &jobfspb.BaseReference{Path: entry.BasePath}}, true
+			if node.Children == nil {
+				node.Links[0].isBase, node.Links[0].IsInput = true, false
 			}
 		}
 		if name, followed := string(entry.Path), string(entry.FollowedPath); followed != name && nodes[followed] == nodes[name] {
-			t.addFollower(nodes[path.Dir(name)].children.byName[path.Base(name)], entryKey{nodes[path.Dir(followed)].number, path.Base(followed)})
+			t.addFollower(nodes[path.Dir(name)].Children.ByName[path.Base(name)], dirformat.EntryKey{Directory: nodes[path.Dir(followed)].number, Name: path.Base(followed)})
 		}
 	}
 	return t, nodes, nil

@@ -18,6 +18,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
@@ -59,20 +60,20 @@ type pausedTransfer struct {
 	err       error
 }
 
-func (j *testJob) startPausedTransfer(stepIndex int64, additions Additions) *pausedTransfer {
+func (j *TestJob) startPausedTransfer(stepIndex int64, additions Additions) *pausedTransfer {
 	paused, released := make(chan struct{}), make(chan struct{})
-	p := &pausedTransfer{directory: j.workingDirectory, release: sync.OnceFunc(func() { close(released) }), done: make(chan struct{})}
+	p := &pausedTransfer{directory: j.WorkingDirectory, release: sync.OnceFunc(func() { close(released) }), done: make(chan struct{})}
 	var stepCount atomic.Int64
 	var isStarted atomic.Bool
 	reportPause := sync.OnceFunc(func() { close(paused) })
-	lease := must(transfer.AcquireLease(context.Background(), j.workingDirectory, filepath.Base(j.directory), func() {
+	lease := Must(transfer.AcquireLease(context.Background(), j.WorkingDirectory, filepath.Base(j.directory), func() {
 		if isStarted.Load() && stepCount.Add(1) > stepIndex {
 			reportPause()
 			<-released
 		}
 	}))
 	var stream bytes.Buffer
-	check(ExportChangesWith(context.Background(), j.mergeImages(), additions, &stream, must(lease.ListDisplacedInputs())...))
+	Check(ExportChangesWith(context.Background(), j.MergeImages(), additions, &stream, Must(lease.ListDisplacedInputs())...))
 	isStarted.Store(true)
 	go func() {
 		defer close(p.done)
@@ -91,8 +92,8 @@ func (j *testJob) startPausedTransfer(stepIndex int64, additions Additions) *pau
 func (p *pausedTransfer) finish(t *testing.T, isCrash bool) {
 	t.Helper()
 	if isCrash {
-		for _, name := range must(filepath.Glob(filepath.Join(p.directory, dirformat.TemporaryPrefix+"lease-*"))) {
-			check(os.Rename(name, name+"-revoked"))
+		for _, name := range Must(filepath.Glob(filepath.Join(p.directory, dirformat.TemporaryPrefix+"lease-*"))) {
+			Check(os.Rename(name, name+"-revoked"))
 		}
 	}
 	p.release()
@@ -104,9 +105,9 @@ func (p *pausedTransfer) finish(t *testing.T, isCrash bool) {
 // resumeModel runs the same scripts in a job and in a plain directory.
 type resumeModel struct {
 	*testing.T
-	job    *testJob
+	job    *TestJob
 	random *rand.Rand
-	mount  testMount
+	mount  TestMount
 	plain  string
 	// committedScripts lead to the job's resume point.
 	committedScripts []string
@@ -114,8 +115,8 @@ type resumeModel struct {
 
 func (m *resumeModel) runScript(script string) {
 	m.Helper()
-	expected := testMount{&Mount{config: MountConfig{Path: m.plain}}}.runScript(m.T, script)
-	if difference := cmp.Diff(expected, m.mount.runScript(m.T, script)); difference != "" {
+	expected := TestMount{Config: fsclient.MountConfig{Path: m.plain}}.RunScript(m.T, script)
+	if difference := cmp.Diff(expected, m.mount.RunScript(m.T, script)); difference != "" {
 		m.Fatalf("output of %s (-expected +actual):\n%s", script, difference)
 	}
 }
@@ -129,7 +130,7 @@ func (m *resumeModel) runRandomScript() string {
 	if m.random.IntN(2) == 0 {
 		m.runScript(resumeModelView)
 	}
-	m.job.checkpoint(m.mount)
+	m.job.Checkpoint(m.mount)
 	return script
 }
 
@@ -159,12 +160,12 @@ func TestRandomResumesMatchAPlainDirectory(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			base, isPublishing := t.TempDir(), seed%2 == 1
 			m := &resumeModel{T: t, random: rand.New(rand.NewPCG(seed, 0)), plain: t.TempDir(), committedScripts: []string{resumeModelInput}}
-			runOnHost(base, resumeModelInput)
-			runOnHost(m.plain, resumeModelInput)
-			m.job = startLiveJob(t, base)
+			RunOnHost(base, resumeModelInput)
+			RunOnHost(m.plain, resumeModelInput)
+			m.job = StartLiveJob(t, base)
 			m.job.publishedPaths = PublishedPaths{All: isPublishing}
-			m.job.restart()
-			m.mount = m.job.mount(0, 0)
+			m.job.Restart()
+			m.mount = m.job.Mount(0, 0)
 			resume := m.job.saveResumePoint()
 			for range 2 + m.random.IntN(3) {
 				if m.random.IntN(3) == 0 {
@@ -177,8 +178,8 @@ func TestRandomResumesMatchAPlainDirectory(t *testing.T) {
 				finishTransfer := m.startTransfer(Additions{})
 				m.Log("resume")
 				resume()
-				m.mount, m.plain = m.job.mount(0, 0), t.TempDir()
-				runOnHost(m.plain, strings.Join(m.committedScripts, "\n"))
+				m.mount, m.plain = m.job.Mount(0, 0), t.TempDir()
+				RunOnHost(m.plain, strings.Join(m.committedScripts, "\n"))
 				if m.random.IntN(2) == 0 {
 					m.runScript(resumeModelView)
 				}
@@ -186,8 +187,8 @@ func TestRandomResumesMatchAPlainDirectory(t *testing.T) {
 			}
 			m.runRandomScript()
 			m.runScript(resumeModelView)
-			expectEqual(t, "the warnings of the last output", strings.Join(m.job.writeLiveOutput(true).Warnings, "; "), "")
-			expectTree(t, base, describeTree(m.plain))
+			ExpectEqual(t, "the warnings of the last output", strings.Join(m.job.WriteLiveOutput(true).Warnings, "; "), "")
+			ExpectTree(t, base, describeTree(m.plain))
 		})
 	}
 }

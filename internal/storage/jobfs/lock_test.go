@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 )
 
 func setRangeLock(descriptor, command int, kind int16, start, length int64) error {
@@ -19,12 +21,12 @@ func setRangeLock(descriptor, command int, kind int16, start, length int64) erro
 
 // Open file description locks let one process be several owners in a plain directory too.
 func TestRandomLocksMatchPlainDirectory(t *testing.T) {
-	input := createFiles(t.TempDir(), map[string]string{"file": ""})
-	job := startJob(t, input)
-	mounts := []testMount{job.mount(0, 0), job.mount(1, 1)}
+	input := CreateFiles(t.TempDir(), map[string]string{"file": ""})
+	job := StartJob(t, input)
+	mounts := []TestMount{job.Mount(0, 0), job.Mount(1, 1)}
 	openPairs := make([][2]int, 4)
 	openOwner := func(owner int) {
-		openPairs[owner] = [2]int{mounts[owner%2].open("file", unix.O_RDWR), must(unix.Open(filepath.Join(input, "file"), unix.O_RDWR|unix.O_CLOEXEC, 0))}
+		openPairs[owner] = [2]int{mounts[owner%2].open("file", unix.O_RDWR), Must(unix.Open(filepath.Join(input, "file"), unix.O_RDWR|unix.O_CLOEXEC, 0))}
 	}
 	for owner := range openPairs {
 		openOwner(owner)
@@ -41,7 +43,7 @@ func TestRandomLocksMatchPlainDirectory(t *testing.T) {
 			}
 			return setRangeLock(descriptor, unix.F_OFD_SETLK, []int16{unix.F_RDLCK, unix.F_WRLCK, unix.F_UNLCK}[kind], start, length)
 		}
-		expectEqual(t, fmt.Sprint("step ", step), operate(openPairs[owner][0]), operate(openPairs[owner][1]))
+		ExpectEqual(t, fmt.Sprint("step ", step), operate(openPairs[owner][0]), operate(openPairs[owner][1]))
 		if choice == 0 {
 			openOwner(owner)
 		}
@@ -52,70 +54,70 @@ func TestRandomLocksMatchPlainDirectory(t *testing.T) {
 }
 
 func TestLocksSurviveRestartAndMigration(t *testing.T) {
-	for name, replaceMount := range map[string]func(*testJob, testMount){
-		"restart":   func(job *testJob, old testMount) { job.checkpoint(old); job.restart() },
-		"migration": func(_ *testJob, old testMount) { old.Disconnect() },
+	for name, replaceMount := range map[string]func(*TestJob, TestMount){
+		"restart":   func(job *TestJob, old TestMount) { job.Checkpoint(old); job.Restart() },
+		"migration": func(_ *TestJob, old TestMount) { old.Disconnect() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			job := startJob(t, createFiles(t.TempDir(), map[string]string{"file": ""}))
-			holder := job.mount(0, 0)
+			job := StartJob(t, CreateFiles(t.TempDir(), map[string]string{"file": ""}))
+			holder := job.Mount(0, 0)
 			held := holder.open("file", unix.O_RDWR)
-			check(setRangeLock(held, unix.F_SETLK, unix.F_WRLCK, 0, 10))
-			check(unix.Flock(held, unix.LOCK_EX))
+			Check(setRangeLock(held, unix.F_SETLK, unix.F_WRLCK, 0, 10))
+			Check(unix.Flock(held, unix.LOCK_EX))
 			replaceMount(job, holder)
 			_ = unix.Close(held)
 
-			holder = job.mountWithConfig(1, MountConfig{Restoring: true})
-			check(unix.Close(holder.open("file", unix.O_RDONLY))) // as the restorer does for a mapping
+			holder = job.MountWithConfig(1, fsclient.MountConfig{Restoring: true})
+			Check(unix.Close(holder.open("file", unix.O_RDONLY))) // as the restorer does for a mapping
 			held = holder.open("file", unix.O_RDWR)
-			check(holder.FinishRestore(context.Background()))
-			other := job.mount(2, 1).open("file", unix.O_RDWR)
+			Check(holder.FinishRestore(context.Background()))
+			other := job.Mount(2, 1).open("file", unix.O_RDWR)
 			defer unix.Close(other)
-			expectEqual(t, "fcntl lock", setRangeLock(other, unix.F_SETLK, unix.F_RDLCK, 0, 1), error(unix.EAGAIN))
-			expectEqual(t, "flock lock", unix.Flock(other, unix.LOCK_SH|unix.LOCK_NB), error(unix.EAGAIN))
-			check(setRangeLock(held, unix.F_SETLK, unix.F_UNLCK, 0, 5))
-			check(setRangeLock(other, unix.F_SETLK, unix.F_RDLCK, 0, 5))
+			ExpectEqual(t, "fcntl lock", setRangeLock(other, unix.F_SETLK, unix.F_RDLCK, 0, 1), error(unix.EAGAIN))
+			ExpectEqual(t, "flock lock", unix.Flock(other, unix.LOCK_SH|unix.LOCK_NB), error(unix.EAGAIN))
+			Check(setRangeLock(held, unix.F_SETLK, unix.F_UNLCK, 0, 5))
+			Check(setRangeLock(other, unix.F_SETLK, unix.F_RDLCK, 0, 5))
 			conflict := unix.Flock_t{Type: unix.F_WRLCK}
-			check(unix.FcntlFlock(uintptr(other), unix.F_GETLK, &conflict))
-			expectEqual(t, "remaining lock", conflict, unix.Flock_t{Type: unix.F_WRLCK, Start: 5, Len: 5})
-			check(unix.Close(held))
-			check(setRangeLock(other, unix.F_SETLK, unix.F_WRLCK, 0, 10))
-			check(unix.Flock(other, unix.LOCK_EX|unix.LOCK_NB))
+			Check(unix.FcntlFlock(uintptr(other), unix.F_GETLK, &conflict))
+			ExpectEqual(t, "remaining lock", conflict, unix.Flock_t{Type: unix.F_WRLCK, Start: 5, Len: 5})
+			Check(unix.Close(held))
+			Check(setRangeLock(other, unix.F_SETLK, unix.F_WRLCK, 0, 10))
+			Check(unix.Flock(other, unix.LOCK_EX|unix.LOCK_NB))
 		})
 	}
 }
 
 // stopAndContinue interrupts a process as a freeze does.
 func stopAndContinue(t *testing.T, process *os.Process) {
-	check(process.Signal(unix.SIGSTOP))
+	Check(process.Signal(unix.SIGSTOP))
 	waitUntil(t, "the process stops", func() bool {
-		status := string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.Pid))))
+		status := string(Must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.Pid))))
 		return strings.Contains(status, ") T ") || strings.Contains(status, ") Z ")
 	})
-	check(process.Signal(unix.SIGCONT))
+	Check(process.Signal(unix.SIGCONT))
 }
 
 func TestFreezeIsInvisibleToLockWaitsAndWrites(t *testing.T) {
-	job := startJob(t, createFiles(t.TempDir(), map[string]string{"file": ""}))
-	holder, waiter := job.mount(0, 0), job.mount(1, 1)
+	job := StartJob(t, CreateFiles(t.TempDir(), map[string]string{"file": ""}))
+	holder, waiter := job.Mount(0, 0), job.Mount(1, 1)
 	held := holder.open("file", unix.O_RDWR)
 	inode := getInodeNumber(held)
-	check(unix.Flock(held, unix.LOCK_EX))
-	command := waiter.runShell(`exec flock -F file sh -ec 'for index in $(seq 500); do echo x >>file; done'`)
-	check(command.Start())
+	Check(unix.Flock(held, unix.LOCK_EX))
+	command := waiter.RunShell(`exec flock -F file sh -ec 'for index in $(seq 500); do echo x >>file; done'`)
+	Check(command.Start())
 	for range 10 {
 		waitUntil(t, "the process waits for the lock", func() bool {
-			return inspectServer(job, func(s *Server) bool { return len(s.tree.inodes[inode].sharing.lockWaiters) == 1 })
+			return inspectServer(job, func(s *Server) bool { return len(s.tree.Inodes[inode].sharing.lockWaiters) == 1 })
 		})
 		stopAndContinue(t, command.Process)
 	}
-	expectEqual(t, "contents while locked", holder.readText("file"), "")
-	check(unix.Close(held))
+	ExpectEqual(t, "contents while locked", holder.ReadText("file"), "")
+	Check(unix.Close(held))
 	for range 100 {
 		stopAndContinue(t, command.Process)
 	}
-	check(command.Wait())
-	expectEqual(t, "record count", strings.Count(holder.readText("file"), "x\n"), 500)
+	Check(command.Wait())
+	ExpectEqual(t, "record count", strings.Count(holder.ReadText("file"), "x\n"), 500)
 }
 
 func TestMPIIOAcrossHosts(t *testing.T) {
@@ -123,9 +125,9 @@ func TestMPIIOAcrossHosts(t *testing.T) {
 		t.Skip("MPICH is not installed")
 	}
 	input := t.TempDir()
-	must(exec.Command("mpicc.mpich", "-o", filepath.Join(input, "mpiio"), "testdata/mpiio.c").Output())
-	job := startJob(t, input)
-	first, second := job.mount(0, 0).config.Path, job.mount(1, 1).config.Path
+	Must(exec.Command("mpicc.mpich", "-o", filepath.Join(input, "mpiio"), "testdata/mpiio.c").Output())
+	job := StartJob(t, input)
+	first, second := job.Mount(0, 0).Config.Path, job.Mount(1, 1).Config.Path
 	for _, pattern := range []string{"collective", "strided", "shared-pointer"} {
 		command := exec.Command("mpirun.mpich", "-np", "1", "-wdir", first, "./mpiio", pattern, ":", "-np", "1", "-wdir", second, "./mpiio", pattern)
 		command.Env = append(os.Environ(), "UCX_TLS=self,sm", "UCX_NET_DEVICES=lo")

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 )
 
 // openPair is one file, open in a mount and in the reference directory.
@@ -24,8 +25,8 @@ type openPair struct {
 type model struct {
 	t         *testing.T
 	random    *rand.Rand
-	job       *testJob
-	mounts    []testMount
+	job       *TestJob
+	mounts    []TestMount
 	reference string
 	files     []openPair
 	snapshot  *testCut
@@ -40,31 +41,31 @@ func TestRandomOperationsMatchPlainDirectory(t *testing.T) {
 			inputs := map[string]string{"a": string(createRandomBytes(seed, 1_300_000)), "b/a": "input", "b/c/b": string(createRandomBytes(seed, 9000))}
 			m := &model{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)),
-				reference: createFiles(t.TempDir(), inputs), output: createFiles(t.TempDir(), inputs),
+				reference: CreateFiles(t.TempDir(), inputs), output: CreateFiles(t.TempDir(), inputs),
 			}
-			m.job = startJob(t, m.output)
+			m.job = StartJob(t, m.output)
 			m.mountRanks(false)
 			for range 700 {
 				m.runStep()
 			}
 			m.restoreFromNewSnapshot()
 			for _, file := range m.files {
-				check(unix.Close(file.actual))
-				check(unix.Close(file.reference))
+				Check(unix.Close(file.actual))
+				Check(unix.Close(file.reference))
 			}
-			m.job.checkpoint(m.mounts...)
+			m.job.Checkpoint(m.mounts...)
 			waitUntil(t, "no scratch chunk is in use after the last snapshot", func() bool { return m.job.countScratchChunks() == 0 })
-			for _, node := range must(first(readTree(context.Background(), m.job.image))).inodes {
-				expectEqual(t, "a closed inode is unlinked", node.isUnlinked(), false)
+			for _, node := range Must(first(ReadTree(context.Background(), m.job.Image))).Inodes {
+				ExpectEqual(t, "a closed inode is unlinked", node.isUnlinked(), false)
 			}
 		})
 	}
 }
 
-func (j *testJob) countScratchChunks() int {
+func (j *TestJob) countScratchChunks() int {
 	chunkCount := j.server.storage.scratch.CountChunks()
 	for _, volume := range j.volumes {
-		for _, scratch := range volume.scratches {
+		for _, scratch := range volume.Scratches {
 			chunkCount += scratch.CountChunks()
 		}
 	}
@@ -75,7 +76,7 @@ func first[A, B any](a A, _ B, err error) (A, error) { return a, err }
 
 func createRandomBytes(seed uint64, length int) []byte {
 	data := make([]byte, length)
-	must(rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data))
+	Must(rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data))
 	return data
 }
 
@@ -83,7 +84,7 @@ func createRandomBytes(seed uint64, length int) []byte {
 func (m *model) mountRanks(isRestoring bool) {
 	m.mounts = nil
 	for rank := range 3 {
-		m.mounts = append(m.mounts, m.job.mountWithConfig(rank/2, MountConfig{Rank: rank, Restoring: isRestoring}))
+		m.mounts = append(m.mounts, m.job.MountWithConfig(rank/2, fsclient.MountConfig{Rank: rank, Restoring: isRestoring}))
 	}
 }
 
@@ -147,7 +148,7 @@ func (m *model) usePath() {
 		case 8:
 			return fmt.Sprint("chmod ", unix.Chmod(name, permissions))
 		case 9:
-			contents, err := readPath(name)
+			contents, err := ReadPath(name)
 			return fmt.Sprint("read ", summarizeBytes(contents), err)
 		case 10:
 			entries, err := os.ReadDir(name)
@@ -158,7 +159,7 @@ func (m *model) usePath() {
 		return "lstat " + describeStatus(status, err)
 	}
 	mount := m.mounts[m.random.IntN(len(m.mounts))]
-	expectEqual(m.t, fmt.Sprintf("operation on %s and %s", name, otherName), operate(mount.config.Path), operate(m.reference))
+	ExpectEqual(m.t, fmt.Sprintf("operation on %s and %s", name, otherName), operate(mount.Config.Path), operate(m.reference))
 }
 
 func (m *model) openFile() {
@@ -166,9 +167,9 @@ func (m *model) openFile() {
 	file.flags |= []int{0, 0, unix.O_APPEND}[m.random.IntN(3)]
 	flags := file.flags | []int{0, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT | unix.O_EXCL, unix.O_CREAT | unix.O_TRUNC}[m.random.IntN(5)]
 	var actualErr, referenceErr error
-	file.actual, actualErr = unix.Open(m.mounts[file.rank].getPath(name), flags, 0o640)
+	file.actual, actualErr = unix.Open(m.mounts[file.rank].GetPath(name), flags, 0o640)
 	file.reference, referenceErr = unix.Open(filepath.Join(m.reference, name), flags, 0o640)
-	expectEqual(m.t, fmt.Sprintf("open of %s with flags %#x", name, flags), actualErr, referenceErr)
+	ExpectEqual(m.t, fmt.Sprintf("open of %s with flags %#x", name, flags), actualErr, referenceErr)
 	if actualErr == nil {
 		m.files = append(m.files, file)
 	}
@@ -184,7 +185,7 @@ func (m *model) useFile() {
 			return fmt.Sprint("pwrite ", length, err)
 		case 3, 4:
 			buffer := make([]byte, len(data))
-			length := must(unix.Pread(descriptor, buffer, offset))
+			length := Must(unix.Pread(descriptor, buffer, offset))
 			return "pread " + summarizeBytes(buffer[:length])
 		case 5:
 			return fmt.Sprint("ftruncate ", unix.Ftruncate(descriptor, offset))
@@ -195,9 +196,9 @@ func (m *model) useFile() {
 			err := unix.Fstat(descriptor, &status)
 			return "fstat " + describeStatus(status, err)
 		}
-		return fmt.Sprint("close ", summarizeBytes(must(readDescriptor(descriptor))), unix.Close(descriptor))
+		return fmt.Sprint("close ", summarizeBytes(Must(readDescriptor(descriptor))), unix.Close(descriptor))
 	}
-	expectEqual(m.t, fmt.Sprintf("operation on %d bytes at offset %d", len(data), offset), operate(file.actual), operate(file.reference))
+	ExpectEqual(m.t, fmt.Sprintf("operation on %d bytes at offset %d", len(data), offset), operate(file.actual), operate(file.reference))
 	if choice > 7 {
 		m.files = slices.Delete(m.files, index, index+1)
 	}
@@ -213,8 +214,8 @@ func (m *model) advanceSnapshot() {
 		m.snapshot.discard()
 	default:
 		m.job.saveCut(m.snapshot)
-		exportAndApply(m.job.mergeImages(), m.output)
-		expectTree(m.t, m.output, m.snapshotTree)
+		ExportAndApply(m.job.MergeImages(), m.output)
+		ExpectTree(m.t, m.output, m.snapshotTree)
 	}
 	m.snapshot = nil
 }
@@ -228,16 +229,16 @@ func (m *model) restoreFromNewSnapshot() {
 	for _, file := range m.files {
 		inodes = append(inodes, getInodeNumber(file.actual))
 	}
-	m.job.checkpoint(m.mounts...)
-	m.job.restart()
+	m.job.Checkpoint(m.mounts...)
+	m.job.Restart()
 	m.mountRanks(true)
 	for index := range m.files {
 		file := &m.files[index]
 		_ = unix.Close(file.actual) // Its mount is aborted.
-		file.actual = m.mounts[file.rank].open(GetReopenPath(inodes[index]), file.flags)
+		file.actual = m.mounts[file.rank].open(dirformat.GetReopenPath(inodes[index]), file.flags)
 	}
 	for _, mount := range m.mounts {
-		check(mount.FinishRestore(context.Background()))
-		expectTree(m.t, mount.config.Path, describeTree(m.reference))
+		Check(mount.FinishRestore(context.Background()))
+		ExpectTree(m.t, mount.Config.Path, describeTree(m.reference))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
@@ -30,11 +31,11 @@ type AddedFile struct {
 }
 
 // addToTree returns the contents of the new inodes, and the warnings with one for each file that does not fit.
-func (a Additions) addToTree(t *tree) (contents map[*inode]savedFile, warnings []string) {
-	contents, warnings = map[*inode]savedFile{}, a.Warnings
+func (a Additions) addToTree(t *Tree) (contents map[*Inode]SavedFile, warnings []string) {
+	contents, warnings = map[*Inode]SavedFile{}, a.Warnings
 	for _, file := range a.Files {
 		if node := t.createFileWithParents(file.Path, file.Permissions, file.ModificationTime); node != nil {
-			node.size, contents[node] = file.Extent.Length, savedFile{file.Image, file.Extent}
+			node.size, contents[node] = file.Extent.Length, SavedFile{file.Image, file.Extent}
 		} else {
 			warnings = append(warnings, fmt.Sprintf("skipped %q: the job directory has another type of file there", file.Path))
 		}
@@ -43,23 +44,23 @@ func (a Additions) addToTree(t *tree) (contents map[*inode]savedFile, warnings [
 }
 
 // createFileWithParents replaces a file at name. It returns nil if name is a directory, or a parent is none.
-func (t *tree) createFileWithParents(name string, permissions uint32, now int64) *inode {
-	parent := t.inodes[rootInode]
+func (t *Tree) createFileWithParents(name string, permissions uint32, now int64) *Inode {
+	parent := t.Inodes[dirformat.RootInode]
 	for {
 		first, rest, hasParent := strings.Cut(name, "/")
-		existing := parent.children.byName[first]
+		existing := parent.Children.ByName[first]
 		switch {
-		case existing != nil && (existing.child.children != nil) != hasParent:
+		case existing != nil && (existing.Child.Children != nil) != hasParent:
 			return nil
 		case hasParent && existing == nil:
-			parent, name = t.addLink(parent, first, t.createInode(unix.S_IFDIR|0o755, nil, now), now).child, rest
+			parent, name = t.addLink(parent, first, t.createInode(unix.S_IFDIR|0o755, nil, now), now).Child, rest
 		case hasParent:
-			parent, name = existing.child, rest
+			parent, name = existing.Child, rest
 		default:
 			if existing != nil {
 				t.removeLink(existing, now)
 			}
-			return t.addLink(parent, first, t.createInode(unix.S_IFREG|permissions, nil, now), now).child
+			return t.addLink(parent, first, t.createInode(unix.S_IFREG|permissions, nil, now), now).Child
 		}
 	}
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
-// detachBase leaves only the job's own state in the tree, without its private files, and adds the imported paths to manifest. It returns a note if it discards any.
-func (t *tree) detachBase(manifest *jobfspb.InputManifest) (notes []string) {
-	if !t.hasLiveBase {
+// DetachBase leaves only the job's own state in the tree, without its private files, and adds the imported paths to manifest. It returns a note if it discards any.
+func (t *Tree) DetachBase(manifest *jobfspb.InputManifest) (notes []string) {
+	if !t.HasLiveBase {
 		return nil
 	}
 	inputs, isSuperseded := map[string]*jobfspb.Entry{}, map[string]bool{}
@@ -36,16 +36,16 @@ func (t *tree) detachBase(manifest *jobfspb.InputManifest) (notes []string) {
 		}
 	}
 	var discardedPaths []string
-	var prune func(directory *inode, jobPath string)
-	prune = func(directory *inode, jobPath string) {
-		maps.DeleteFunc(directory.children.whiteouts, func(name string, _ *jobfspb.Whiteout) bool { return isPrivate(path.Join(jobPath, name)) })
-		for _, entry := range slices.Collect(directory.children.iterateAfter(0)) {
-			name, node := path.Join(jobPath, entry.name), entry.child
-			switch isCache := entry.name == ".cache" || entry.name == "__pycache__"; {
+	var prune func(directory *Inode, jobPath string)
+	prune = func(directory *Inode, jobPath string) {
+		maps.DeleteFunc(directory.Children.Whiteouts, func(name string, _ *jobfspb.Whiteout) bool { return isPrivate(path.Join(jobPath, name)) })
+		for _, entry := range slices.Collect(directory.Children.iterateAfter(0)) {
+			name, node := path.Join(jobPath, entry.Name), entry.Child
+			switch isCache := entry.Name == ".cache" || entry.Name == "__pycache__"; {
 			case entry.isBase || isCache && isPrivate(name):
-			case node.children != nil:
+			case node.Children != nil:
 				prune(node, name)
-			case isPrivate(name) && dirformat.IsRegular(node.mode) && node.version > 0:
+			case isPrivate(name) && dirformat.IsRegular(node.Mode) && node.Version > 0:
 				discardedPaths = append(discardedPaths, dirformat.GetTruePath("", name))
 			}
 			if entry.isBase || isPrivate(name) {
@@ -53,7 +53,7 @@ func (t *tree) detachBase(manifest *jobfspb.InputManifest) (notes []string) {
 			}
 		}
 	}
-	if prune(t.inodes[rootInode], "."); len(discardedPaths) == 0 {
+	if prune(t.Inodes[dirformat.RootInode], "."); len(discardedPaths) == 0 {
 		return nil
 	}
 	others := ""
@@ -64,7 +64,7 @@ func (t *tree) detachBase(manifest *jobfspb.InputManifest) (notes []string) {
 }
 
 // sumSupersededTails returns jobfspb.Entry.TailStart by job path.
-func (t *tree) sumSupersededTails() map[string]uint64 {
+func (t *Tree) sumSupersededTails() map[string]uint64 {
 	tailStarts := map[string]uint64{}
 	for _, input := range t.baseInputs {
 		if input.IsSuperseded {
@@ -75,7 +75,7 @@ func (t *tree) sumSupersededTails() map[string]uint64 {
 }
 
 // listSupersededVersions returns transfer.Listing.Superseded.
-func (t *tree) listSupersededVersions() []*jobfspb.Entry {
+func (t *Tree) listSupersededVersions() []*jobfspb.Entry {
 	return slices.DeleteFunc(slices.Clone(t.baseInputs), func(input *jobfspb.Entry) bool { return !input.IsSuperseded || input.ModificationTime == 0 })
 }
 
@@ -93,14 +93,14 @@ func findPrivatePaths(uploads []*jobfspb.Entry) func(jobPath string) bool {
 	}
 }
 
-// markCopiesChanged makes a successor inherit each file of a live base of which the job changed only attributes. It has no upload to apply them to.
-func (t *tree) markCopiesChanged(manifest *jobfspb.InputManifest) {
+// MarkCopiesChanged makes a successor inherit each file of a live base of which the job changed only attributes. It has no upload to apply them to.
+func (t *Tree) MarkCopiesChanged(manifest *jobfspb.InputManifest) {
 	for _, input := range manifest.Entries {
 		if input.FirstChangeTime == 0 {
 			continue
 		}
-		if entry := t.findLink(string(input.Path)); entry != nil && dirformat.IsRegular(entry.child.mode) {
-			entry.child.version = max(entry.child.version, 1)
+		if entry := t.FindLink(string(input.Path)); entry != nil && dirformat.IsRegular(entry.Child.Mode) {
+			entry.Child.Version = max(entry.Child.Version, 1)
 		}
 	}
 }

@@ -38,30 +38,30 @@ type PublicationResult struct {
 // HasSentMessages reports whether the job had called Server.WaitForPublication before the snapshot in image.
 func HasSentMessages(ctx context.Context, image sparse.Reader) (bool, error) {
 	saved := &jobfspb.Tree{}
-	err := sparse.ReadMessage(ctx, image, treeExtent, dirformat.Version, saved)
+	err := sparse.ReadMessage(ctx, image, dirformat.TreeExtent, dirformat.Version, saved)
 	return saved.AllPathsSequence > 0, err
 }
 
 // plannedEntry is an entry with its node, and the sequence at which it last became complete at its path.
 type plannedEntry struct {
 	*jobfspb.Entry
-	node     *inode
+	node     *Inode
 	sequence uint64
 	// isNew means that this export is the first that may write this version.
 	isNew bool
 }
 
 // listPlannedEntries returns one element for each of entries, in which a directory precedes its contents.
-func listPlannedEntries(current *tree, entries []*jobfspb.Entry) []*plannedEntry {
+func listPlannedEntries(current *Tree, entries []*jobfspb.Entry) []*plannedEntry {
 	planned, directories := make([]*plannedEntry, len(entries)), map[string]*plannedEntry{}
 	for index, entry := range entries {
-		p, name := &plannedEntry{Entry: entry, node: current.inodes[rootInode]}, string(entry.Path)
+		p, name := &plannedEntry{Entry: entry, node: current.Inodes[dirformat.RootInode]}, string(entry.Path)
 		if index > 0 {
 			parent := directories[path.Dir(name)]
-			named := parent.node.children.byName[path.Base(name)]
-			p.node, p.sequence = named.child, max(parent.sequence, named.sequence, named.child.closeState.sequence)
+			named := parent.node.Children.ByName[path.Base(name)]
+			p.node, p.sequence = named.Child, max(parent.sequence, named.sequence, named.Child.closeState.sequence)
 		}
-		if planned[index] = p; p.node.children != nil {
+		if planned[index] = p; p.node.Children != nil {
 			directories[name] = p
 		}
 	}
@@ -79,8 +79,8 @@ func (e *plannedEntry) isOverwritten() bool {
 }
 
 // selectEntries omits and orders the entries that finder has listed.
-func (p *Publication) selectEntries(current *tree, finder *changeFinder) {
-	changes := &finder.changes
+func (p *Publication) selectEntries(current *Tree, finder *changeFinder) {
+	changes := &finder.Changes
 	planned := listPlannedEntries(current, changes.Entries)
 	isPublished := func(jobPath string) bool { return current.allPathsSequence > 0 || p.Paths.contains(jobPath) }
 	p.Result = PublicationResult{Sequence: current.lastSequence}
@@ -93,10 +93,10 @@ func (p *Publication) selectEntries(current *tree, finder *changeFinder) {
 		switch e.IsLog = slices.Contains(p.Paths.Logs, name) && dirformat.IsRegular(e.Mode); {
 		case p.IsFinal:
 			// Hard links are written together.
-			e.isNew = e.sequence == 0 || max(e.sequence, state.changeSequence) > published || state.isOpen || len(e.node.links) > 1
+			e.isNew = e.sequence == 0 || max(e.sequence, state.changeSequence) > published || state.isOpen || len(e.node.Links) > 1
 		case e.IsLog:
 			e.isNew = max(e.sequence, state.changeSequence) > p.Sequence
-		case e.node.children != nil:
+		case e.node.Children != nil:
 			e.isNew = isPublished(name) && (max(e.sequence, state.changeSequence) > published || e.IsRestoredInput && published == 0)
 		default:
 			e.isNew = isPublished(name) && e.hasClosedVersion() && (e.sequence > published || e.IsRestoredInput && published == 0)
@@ -153,7 +153,7 @@ func orderEntries(planned []*plannedEntry, finder *changeFinder) {
 	}
 	getPosition := func(e *plannedEntry) uint64 {
 		switch {
-		case e.node.children != nil:
+		case e.node.Children != nil:
 			return 0
 		case e.IsLog:
 			return math.MaxUint64
@@ -164,12 +164,12 @@ func orderEntries(planned []*plannedEntry, finder *changeFinder) {
 		// The files of a renamed directory keep their own order.
 		return cmp.Or(cmp.Compare(getPosition(first), getPosition(second)), cmp.Compare(first.node.closeState.sequence, second.node.closeState.sequence))
 	})
-	linkedInputs, firstPaths := map[*inode]*jobfspb.Entry{}, map[*inode][]byte{}
+	linkedInputs, firstPaths := map[*Inode]*jobfspb.Entry{}, map[*Inode][]byte{}
 	for entry, node := range finder.files {
 		linkedInputs[node] = entry.LinkedInput
 	}
 	for index, e := range planned {
-		if finder.changes.Entries[index] = e.Entry; !dirformat.IsRegular(e.Mode) {
+		if finder.Changes.Entries[index] = e.Entry; !dirformat.IsRegular(e.Mode) {
 			continue
 		}
 		if e.HardLinkTarget = nil; e.IsOmitted {

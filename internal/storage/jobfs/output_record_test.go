@@ -12,15 +12,15 @@ func TestRecordThatOutgrowsItsAttributeRestoresInputs(t *testing.T) {
 	for index := range 400 {
 		files[fmt.Sprintf("forcing/%0200d", index)] = "input"
 	}
-	directory := createFiles(t.TempDir(), files)
+	directory := CreateFiles(t.TempDir(), files)
 	expected := describeTree(directory)
-	job := startJob(t, directory)
-	mount, final := job.mount(0, 0), job.image
+	job := StartJob(t, directory)
+	mount, final := job.Mount(0, 0), job.Image
 	for _, script := range []string{"rm restart.*", "rm -r forcing"} {
-		job.runScript(t, mount, script)
-		must(applyWithLease(job.mergeImages(), directory, transfer.ApplyOptions{}, nil))
+		job.RunScript(t, mount, script)
+		Must(ApplyWithLease(job.MergeImages(), directory, transfer.ApplyOptions{}, nil))
 	}
-	expectEqual(t, "file count, which is that of the record", len(describeTree(directory)), 1)
-	must(applyWithLease(final, directory, transfer.ApplyOptions{IsFinal: true}, nil))
-	expectTree(t, directory, expected)
+	ExpectEqual(t, "file count, which is that of the record", len(describeTree(directory)), 1)
+	Must(ApplyWithLease(final, directory, transfer.ApplyOptions{IsFinal: true}, nil))
+	ExpectTree(t, directory, expected)
 }

@@ -30,13 +30,13 @@ type syncRecorder struct {
 }
 
 func mountSyncRecorder(t *testing.T, source string) (recorder *syncRecorder, mountPoint string) {
-	recorder = &syncRecorder{RawFileSystem: fusefs.NewNodeFS(must(fusefs.NewLoopbackRoot(source)), &fusefs.Options{})}
+	recorder = &syncRecorder{RawFileSystem: fusefs.NewNodeFS(Must(fusefs.NewLoopbackRoot(source)), &fusefs.Options{})}
 	mountPoint = t.TempDir()
 	// With passthrough, the kernel would not send the writes.
-	server := must(fuse.NewServer(recorder, mountPoint, &fuse.MountOptions{DirectMountStrict: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}))
+	server := Must(fuse.NewServer(recorder, mountPoint, &fuse.MountOptions{DirectMountStrict: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}))
 	go server.Serve()
-	check(server.WaitMount())
-	t.Cleanup(func() { check(server.Unmount()) })
+	Check(server.WaitMount())
+	t.Cleanup(func() { Check(server.Unmount()) })
 	return recorder, mountPoint
 }
 
@@ -95,30 +95,30 @@ func (r *syncRecorder) FsyncDir(cancel <-chan struct{}, input *fuse.FsyncIn) fus
 }
 
 func TestOutputIsDurableBeforeItIsReported(t *testing.T) {
-	source := createFiles(t.TempDir(), map[string]string{"restart": "input", "old/renamed": "input"})
-	job := startJob(t, source)
-	job.runScript(t, job.mount(0, 0), "mkdir -p new/inner; mv old/renamed new/inner; printf job | tee restart >edited")
-	createFiles(source, map[string]string{"edited": "user"})
+	source := CreateFiles(t.TempDir(), map[string]string{"restart": "input", "old/renamed": "input"})
+	job := StartJob(t, source)
+	job.RunScript(t, job.Mount(0, 0), "mkdir -p new/inner; mv old/renamed new/inner; printf job | tee restart >edited")
+	CreateFiles(source, map[string]string{"edited": "user"})
 	recorder, directory := mountSyncRecorder(t, source)
-	stream := exportChanges(job)
+	stream := ExportStream(job)
 
 	recorder.isSyncFailing.Store(true)
 	_, err := transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), directory)
-	expectEqual(t, "error is EIO", errors.Is(err, syscall.EIO), true)
+	ExpectEqual(t, "error is EIO", errors.Is(err, syscall.EIO), true)
 	for _, name := range []string{"restart", "old/renamed"} {
-		expectEqual(t, name+" after a failed sync", string(must(os.ReadFile(filepath.Join(source, name)))), "input")
+		ExpectEqual(t, name+" after a failed sync", string(Must(os.ReadFile(filepath.Join(source, name)))), "input")
 	}
 
 	recorder.isSyncFailing.Store(false)
 	recorder.unsyncedNodes.Clear()
 	recorder.writeCount.Store(0)
-	must(transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), directory))
-	expectTree(t, source, map[string]string{
+	Must(transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), directory))
+	ExpectTree(t, source, map[string]string{
 		"restart": `644 "job"`, "edited": `644 "job"`, "edited.replaced": `644 "user"`,
 		"old": "directory 755", "new": "directory 755", "new/inner": "directory 755", "new/inner/renamed": `644 "input"`,
 	})
-	must(transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), filepath.Join(directory, "old/created/output")))
-	expectEqual(t, "write count, with one for each lease", recorder.writeCount.Load(), 8)
+	Must(transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), filepath.Join(directory, "old/created/output")))
+	ExpectEqual(t, "write count, with one for each lease", recorder.writeCount.Load(), 8)
 	for _, change := range recorder.unsyncedNodes.Range {
 		t.Errorf("%s: not synced", change)
 	}

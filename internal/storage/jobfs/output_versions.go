@@ -14,9 +14,9 @@ func (f *changeFinder) omitWrittenVersions(written []uint64) {
 	}
 	for entry, node := range f.files {
 		// A replay may repeat the inode number and the version with other contents, but not the time of the change.
-		if len(node.links) == 1 && node.version > 0 && entry.Size == node.size {
+		if len(node.Links) == 1 && node.Version > 0 && entry.Size == node.size {
 			entry.VersionKey = xxh3.Hash(fmt.Appendf(nil, "%s %x %x %x %x %x %x %s",
-				f.changes.InputID, node.number, node.version, node.changeTime, node.modificationTime, node.size, node.mode, entry.Path))
+				f.Changes.InputID, node.number, node.Version, node.changeTime, node.modificationTime, node.size, node.Mode, entry.Path))
 			entry.IsOmitted = entry.IsOmitted || isWritten[entry.VersionKey]
 		}
 	}

@@ -14,49 +14,50 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
 // publishingJob has a live working directory, to which it publishes.
 type publishingJob struct {
-	*testJob
+	*TestJob
 	t                 *testing.T
-	mounts            []testMount
+	mounts            []TestMount
 	sequence          uint64
 	result            PublicationResult
 	keepsOutputBefore time.Time
 }
 
 func startPublishingJob(t *testing.T, files map[string]string, paths PublishedPaths) *publishingJob {
-	j := &publishingJob{testJob: startLiveJob(t, createFiles(t.TempDir(), files)), t: t}
+	j := &publishingJob{TestJob: StartLiveJob(t, CreateFiles(t.TempDir(), files)), t: t}
 	j.publishedPaths = paths
 	j.restartMounts()
 	return j
 }
 
 func (j *publishingJob) restartMounts() {
-	j.restart()
+	j.Restart()
 	j.server.RecordPublication(j.sequence, false)
-	j.mounts = []testMount{j.mount(0, 0), j.mount(1, 1)}
+	j.mounts = []TestMount{j.Mount(0, 0), j.Mount(1, 1)}
 }
 
 // publish takes a checkpoint and applies it. It returns the paths that were written, other than directories, in order.
 func (j *publishingJob) publish(publication Publication) string {
 	j.t.Helper()
-	j.checkpoint(j.mounts...)
+	j.Checkpoint(j.mounts...)
 	publication.Paths, publication.Sequence = j.publishedPaths, j.sequence
-	lease := must(transfer.AcquireLease(context.Background(), j.workingDirectory, "job", nil))
+	lease := Must(transfer.AcquireLease(context.Background(), j.WorkingDirectory, "job", nil))
 	defer lease.Release()
 	var stream bytes.Buffer
-	check(ExportChangesWith(context.Background(), j.mergeImages(), Additions{Publication: &publication}, &stream, must(lease.ListDisplacedInputs())...))
+	Check(ExportChangesWith(context.Background(), j.MergeImages(), Additions{Publication: &publication}, &stream, Must(lease.ListDisplacedInputs())...))
 	var names []string
-	for _, entry := range must(transfer.NewStreamReader(context.Background(), bytes.NewReader(stream.Bytes())).ReadListing(1 << 20)).Entries {
+	for _, entry := range Must(transfer.NewStreamReader(context.Background(), bytes.NewReader(stream.Bytes())).ReadListing(1 << 20)).Entries {
 		if !entry.IsOmitted && !dirformat.IsDirectory(entry.Mode) {
 			names = append(names, string(entry.Path))
 		}
 	}
-	options := transfer.ApplyOptions{WorkingDirectory: j.workingDirectory, HasLiveWorkingDirectory: true, IsFinal: publication.IsFinal, KeepsOutputBefore: j.keepsOutputBefore}
-	if summary := must(lease.ApplyChanges(context.Background(), &stream, options)); len(summary.Warnings) > 0 {
+	options := transfer.ApplyOptions{WorkingDirectory: j.WorkingDirectory, HasLiveWorkingDirectory: true, IsFinal: publication.IsFinal, KeepsOutputBefore: j.keepsOutputBefore}
+	if summary := Must(lease.ApplyChanges(context.Background(), &stream, options)); len(summary.Warnings) > 0 {
 		j.t.Errorf("warnings: %q", summary.Warnings)
 	}
 	j.sequence, j.result = publication.Result.Sequence, publication.Result
@@ -66,21 +67,21 @@ func (j *publishingJob) publish(publication Publication) string {
 
 func (j *publishingJob) expectPublished(expected string) {
 	j.t.Helper()
-	expectEqual(j.t, "the published files", j.publish(Publication{}), expected)
+	ExpectEqual(j.t, "the published files", j.publish(Publication{}), expected)
 }
 
 // readPublished returns "absent" for a file that does not exist.
 func (j *publishingJob) readPublished(name string) string {
-	contents, err := os.ReadFile(filepath.Join(j.workingDirectory, name))
+	contents, err := os.ReadFile(filepath.Join(j.WorkingDirectory, name))
 	if os.IsNotExist(err) {
 		return "absent"
 	}
-	return string(must(contents, err))
+	return string(Must(contents, err))
 }
 
 func (j *publishingJob) openAndWrite(name string, flags int, text string) int {
 	descriptor := j.mounts[0].open(name, unix.O_RDWR|flags)
-	must(unix.Write(descriptor, []byte(text)))
+	Must(unix.Write(descriptor, []byte(text)))
 	return descriptor
 }
 
@@ -88,54 +89,54 @@ func TestClosedFilesArePublishedOnceInTheOrderOfTheirCloses(t *testing.T) {
 	j := startPublishingJob(t, map[string]string{"products/old": "old", "grid": "grid"}, PublishedPaths{Trees: []string{"products"}})
 	open := j.openAndWrite("products/open", unix.O_CREAT, "part")
 	late := j.openAndWrite("products/late", unix.O_CREAT, "late")
-	j.mounts[0].runScript(t, "mkdir staging; echo 1 >staging/z; echo 2 >staging/a; echo scratch >scratch; rm grid")
-	expectEqual(t, "the demand before a published path has changed", j.server.GetPublicationDemand(), DemandNone)
-	j.mounts[1].writeText("products/y", "y")
-	check(unix.Close(late))
-	j.mounts[1].runScript(t, "mv staging products/hour; ln -s y products/link; rm products/old; : >products/done")
-	expectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandChanged)
+	j.mounts[0].RunScript(t, "mkdir staging; echo 1 >staging/z; echo 2 >staging/a; echo scratch >scratch; rm grid")
+	ExpectEqual(t, "the demand before a published path has changed", j.server.GetPublicationDemand(), DemandNone)
+	j.mounts[1].WriteText("products/y", "y")
+	Check(unix.Close(late))
+	j.mounts[1].RunScript(t, "mv staging products/hour; ln -s y products/link; rm products/old; : >products/done")
+	ExpectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandChanged)
 	j.expectPublished("products/y products/late products/hour/z products/hour/a products/link products/done")
-	expectEqual(t, "the demand after the cut", j.server.GetPublicationDemand(), DemandNone)
-	expectEqual(t, "the other files", fmt.Sprint(j.readPublished("products/old"), j.readPublished("products/open"), j.readPublished("scratch"), j.readPublished("grid")), "absentabsentabsentgrid")
+	ExpectEqual(t, "the demand after the cut", j.server.GetPublicationDemand(), DemandNone)
+	ExpectEqual(t, "the other files", fmt.Sprint(j.readPublished("products/old"), j.readPublished("products/open"), j.readPublished("scratch"), j.readPublished("grid")), "absentabsentabsentgrid")
 
-	check(os.Remove(filepath.Join(j.workingDirectory, "products/late")))
+	Check(os.Remove(filepath.Join(j.WorkingDirectory, "products/late")))
 	j.expectPublished("")
-	check(unix.Close(open))
-	j.mounts[1].runScript(t, "chmod 600 products/y; rm -r products/hour")
+	Check(unix.Close(open))
+	j.mounts[1].RunScript(t, "chmod 600 products/y; rm -r products/hour")
 	j.expectPublished("products/open products/y")
-	expectEqual(t, "the final output", j.publish(Publication{IsFinal: true}), "scratch")
-	expectEqual(t, "the files", fmt.Sprint(j.readPublished("products/hour/a"), j.readPublished("products/late"), j.readPublished("grid"), j.readPublished("products/open")), "absentabsentabsentpart")
+	ExpectEqual(t, "the final output", j.publish(Publication{IsFinal: true}), "scratch")
+	ExpectEqual(t, "the files", fmt.Sprint(j.readPublished("products/hour/a"), j.readPublished("products/late"), j.readPublished("grid"), j.readPublished("products/open")), "absentabsentabsentpart")
 }
 
 func TestReopenedFileKeepsItsPositionInTheOrder(t *testing.T) {
 	j := startPublishingJob(t, nil, PublishedPaths{All: true})
 	for _, name := range []string{"appended", "first", "overwritten", "marker"} {
-		j.mounts[0].writeText(name, "closed")
+		j.mounts[0].WriteText(name, "closed")
 	}
-	j.mounts[0].writeText("created", "")
+	j.mounts[0].WriteText("created", "")
 	descriptors := []int{j.openAndWrite("appended", unix.O_APPEND, " open"), j.openAndWrite("overwritten", unix.O_TRUNC, "open"), j.openAndWrite("created", 0, "open")}
 	j.expectPublished("appended first")
-	expectEqual(t, "the blocking path", j.result.BlockingPath, "overwritten")
-	expectEqual(t, "the file that was only appended to", j.readPublished("appended"), "closed")
+	ExpectEqual(t, "the blocking path", j.result.BlockingPath, "overwritten")
+	ExpectEqual(t, "the file that was only appended to", j.readPublished("appended"), "closed")
 	j.expectPublished("")
-	expectEqual(t, "the files after the timeout", j.publish(Publication{PublishesOpenFiles: true}), "overwritten marker")
-	j.mounts[1].writeText("next", "next")
+	ExpectEqual(t, "the files after the timeout", j.publish(Publication{PublishesOpenFiles: true}), "overwritten marker")
+	j.mounts[1].WriteText("next", "next")
 	j.expectPublished("next")
 	for _, descriptor := range descriptors {
-		check(unix.Close(descriptor))
+		Check(unix.Close(descriptor))
 	}
 	j.expectPublished("appended overwritten created")
-	expectEqual(t, "the file after its close", j.readPublished("appended"), "closed open")
+	ExpectEqual(t, "the file after its close", j.readPublished("appended"), "closed open")
 }
 
 func TestOverwrittenFileForWhichNothingWaitsStaysUnpublished(t *testing.T) {
 	j := startPublishingJob(t, nil, PublishedPaths{All: true})
-	j.mounts[0].writeText("restart", "one")
+	j.mounts[0].WriteText("restart", "one")
 	j.expectPublished("restart")
-	j.mounts[0].writeText("restart", "two")
+	j.mounts[0].WriteText("restart", "two")
 	descriptor := j.openAndWrite("restart", unix.O_TRUNC, "th")
-	expectEqual(t, "the published files", j.publish(Publication{PublishesOpenFiles: true})+j.result.BlockingPath+j.readPublished("restart"), "one")
-	check(unix.Close(descriptor))
+	ExpectEqual(t, "the published files", j.publish(Publication{PublishesOpenFiles: true})+j.result.BlockingPath+j.readPublished("restart"), "one")
+	Check(unix.Close(descriptor))
 	j.expectPublished("restart")
 }
 
@@ -143,100 +144,100 @@ func TestOpenFileStaysOpenThroughARestartAndAMove(t *testing.T) {
 	j := startPublishingJob(t, nil, PublishedPaths{All: true})
 	descriptor := j.openAndWrite("history", unix.O_CREAT, "part")
 	j.expectPublished("")
-	reopen := func(host int) (testMount, int) {
-		mount := j.mountWithConfig(host, MountConfig{Rank: 0, Restoring: true})
+	reopen := func(host int) (TestMount, int) {
+		mount := j.MountWithConfig(host, fsclient.MountConfig{Rank: 0, Restoring: true})
 		return mount, mount.open("history", unix.O_RDWR)
 	}
-	j.restart()
+	j.Restart()
 	_ = unix.Close(descriptor) // Its mount is gone.
 	source, descriptor := reopen(0)
-	check(source.FinishRestore(context.Background()))
-	j.mounts = []testMount{source}
+	Check(source.FinishRestore(context.Background()))
+	j.mounts = []TestMount{source}
 	j.expectPublished("")
 
 	destination, movedDescriptor := reopen(1)
 	source.Disconnect()
 	_ = unix.Close(descriptor)
-	check(destination.FinishRestore(context.Background()))
-	j.mounts = []testMount{destination}
+	Check(destination.FinishRestore(context.Background()))
+	j.mounts = []TestMount{destination}
 	j.expectPublished("")
 
 	// The destination of a move that has not committed does not keep the file open.
 	abandoned, abandonedDescriptor := reopen(0)
 	abandoned.flush()
-	check(unix.Close(movedDescriptor))
+	Check(unix.Close(movedDescriptor))
 	j.expectPublished("history")
-	check(unix.Close(abandonedDescriptor))
+	Check(unix.Close(abandonedDescriptor))
 }
 
 func TestLogIsExtendedInPlace(t *testing.T) {
 	j := startPublishingJob(t, map[string]string{"log": "an earlier job's"}, PublishedPaths{Logs: []string{"log"}})
 	descriptor := j.openAndWrite("log", unix.O_TRUNC|unix.O_APPEND, "one ")
 	j.expectPublished("log")
-	follower := must(os.Open(filepath.Join(j.workingDirectory, "log")))
+	follower := Must(os.Open(filepath.Join(j.WorkingDirectory, "log")))
 	defer follower.Close()
 	j.expectPublished("")
-	must(unix.Write(descriptor, []byte("two ")))
+	Must(unix.Write(descriptor, []byte("two ")))
 	j.mounts[0].flush()
-	expectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandChanged)
+	ExpectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandChanged)
 	j.expectPublished("log")
-	must(unix.Write(descriptor, []byte("three")))
-	check(unix.Close(descriptor))
+	Must(unix.Write(descriptor, []byte("three")))
+	Check(unix.Close(descriptor))
 	j.publish(Publication{IsFinal: true})
-	expectEqual(t, "the log that a reader follows", string(must(readDescriptor(int(follower.Fd())))), "one two three")
+	ExpectEqual(t, "the log that a reader follows", string(Must(readDescriptor(int(follower.Fd())))), "one two three")
 }
 
 func TestPublishedRemovalIsNotRepeated(t *testing.T) {
 	j := startPublishingJob(t, map[string]string{"inbox/order": "first", "data/grid": "grid"}, PublishedPaths{All: true})
-	j.mounts[0].runScript(t, "mv inbox/order done-1; mv data data-2; ln -s data-2 data")
+	j.mounts[0].RunScript(t, "mv inbox/order done-1; mv data data-2; ln -s data-2 data")
 	j.expectPublished("done-1 data-2/grid data")
-	runOnHost(j.workingDirectory, "printf second >inbox/order")
+	RunOnHost(j.WorkingDirectory, "printf second >inbox/order")
 	j.expectPublished("")
-	j.mounts[0].runScript(t, "mv inbox/order done-2")
+	j.mounts[0].RunScript(t, "mv inbox/order done-2")
 	j.expectPublished("done-2")
-	expectEqual(t, "the second order", j.readPublished("inbox/order")+j.readPublished("done-2"), "absentsecond")
-	runOnHost(j.workingDirectory, "printf third >inbox/order")
+	ExpectEqual(t, "the second order", j.readPublished("inbox/order")+j.readPublished("done-2"), "absentsecond")
+	RunOnHost(j.WorkingDirectory, "printf third >inbox/order")
 	j.publish(Publication{IsFinal: true})
-	expectEqual(t, "the files", j.readPublished("inbox/order")+j.readPublished("data/grid"), "thirdgrid")
+	ExpectEqual(t, "the files", j.readPublished("inbox/order")+j.readPublished("data/grid"), "thirdgrid")
 }
 
 func TestJobOverwritesTheUnconfirmedOutputOfAnEarlierJobInALiveBase(t *testing.T) {
 	first := startPublishingJob(t, nil, PublishedPaths{All: true})
-	first.mounts[0].writeText("forecast", "first night")
+	first.mounts[0].WriteText("forecast", "first night")
 	first.publish(Publication{IsFinal: true})
-	second := &publishingJob{testJob: startLiveJob(t, first.workingDirectory), t: t, keepsOutputBefore: time.Now().Add(time.Minute)}
+	second := &publishingJob{TestJob: StartLiveJob(t, first.WorkingDirectory), t: t, keepsOutputBefore: time.Now().Add(time.Minute)}
 	second.restartMounts()
-	second.mounts[0].writeText("forecast", "second night")
+	second.mounts[0].WriteText("forecast", "second night")
 	second.publish(Publication{IsFinal: true})
-	expectTree(t, first.workingDirectory, describeTree(createFiles(t.TempDir(), map[string]string{"forecast": "second night"})))
+	ExpectTree(t, first.WorkingDirectory, describeTree(CreateFiles(t.TempDir(), map[string]string{"forecast": "second night"})))
 }
 
 func TestRepeatedTransferHasOnlyChangedAndMissingFiles(t *testing.T) {
-	j, output := startJob(t, t.TempDir()), t.TempDir()
-	mount := j.mount(0, 0)
+	j, output := StartJob(t, t.TempDir()), t.TempDir()
+	mount := j.Mount(0, 0)
 	fetch := func() int {
-		j.checkpoint(mount)
-		lease := must(transfer.AcquireLease(context.Background(), output, "job", nil))
+		j.Checkpoint(mount)
+		lease := Must(transfer.AcquireLease(context.Background(), output, "job", nil))
 		defer lease.Release()
 		var stream bytes.Buffer
-		check(ExportChangesWith(context.Background(), j.mergeImages(), Additions{WrittenVersions: must(lease.ListWrittenVersions())}, &stream))
-		return must(lease.ApplyChanges(context.Background(), &stream, transfer.ApplyOptions{})).WrittenFileCount
+		Check(ExportChangesWith(context.Background(), j.MergeImages(), Additions{WrittenVersions: Must(lease.ListWrittenVersions())}, &stream))
+		return Must(lease.ApplyChanges(context.Background(), &stream, transfer.ApplyOptions{})).WrittenFileCount
 	}
-	mount.runScript(t, "mkdir d; for name in kept same-time moved d/kept; do echo 1 >$name; touch -d @1000 $name; done")
-	expectEqual(t, "the files of the first transfer", fetch(), 4)
-	expectEqual(t, "the files of the second transfer", fetch(), 0)
-	mount.runScript(t, "echo 2 >same-time; touch -d @1000 same-time")
-	runOnHost(output, "mv moved mine")
-	expectEqual(t, "the files of the third transfer", fetch(), 2)
-	runOnHost(output, "rm mine; test $(cat kept same-time moved d/kept | tr -d '\\n') = 1211")
+	mount.RunScript(t, "mkdir d; for name in kept same-time moved d/kept; do echo 1 >$name; touch -d @1000 $name; done")
+	ExpectEqual(t, "the files of the first transfer", fetch(), 4)
+	ExpectEqual(t, "the files of the second transfer", fetch(), 0)
+	mount.RunScript(t, "echo 2 >same-time; touch -d @1000 same-time")
+	RunOnHost(output, "mv moved mine")
+	ExpectEqual(t, "the files of the third transfer", fetch(), 2)
+	RunOnHost(output, "rm mine; test $(cat kept same-time moved d/kept | tr -d '\\n') = 1211")
 }
 
 func TestMessageWaitsForTheFilesOfAllPaths(t *testing.T) {
 	j := startPublishingJob(t, nil, PublishedPaths{Trees: []string{"products"}})
-	j.mounts[1].writeText("early", "early")
+	j.mounts[1].WriteText("early", "early")
 	j.expectPublished("")
 	for _, expected := range []string{"early late", "late"} {
-		j.mounts[1].writeText("late", "late")
+		j.mounts[1].WriteText("late", "late")
 		demanded, result := make(chan struct{}, 8), make(chan error)
 		go func() { result <- j.server.WaitForPublication(t.Context(), func() { demanded <- struct{}{} }) }()
 		select {
@@ -244,10 +245,10 @@ func TestMessageWaitsForTheFilesOfAllPaths(t *testing.T) {
 		case err := <-result:
 			t.Fatalf("the wait ended before the publication, with error %v", err)
 		}
-		expectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandAwaited)
+		ExpectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandAwaited)
 		j.expectPublished(expected)
-		check(<-result)
-		check(j.server.WaitForPublication(t.Context(), func() { t.Error("a second message needs a cut") }))
+		Check(<-result)
+		Check(j.server.WaitForPublication(t.Context(), func() { t.Error("a second message needs a cut") }))
 	}
 }
 
@@ -261,7 +262,7 @@ func TestPublicationsEndWithTheJobsFiles(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inputs := map[string]string{"p/input": "input", "q/a": "input"}
 			paths := PublishedPaths{All: seed%2 == 0, Trees: []string{"p"}}
-			j, reference, random := startPublishingJob(t, inputs, paths), createFiles(t.TempDir(), inputs), rand.New(rand.NewPCG(seed, 0))
+			j, reference, random := startPublishingJob(t, inputs, paths), CreateFiles(t.TempDir(), inputs), rand.New(rand.NewPCG(seed, 0))
 			selectOne := func(choices []string) string { return choices[random.IntN(len(choices))] }
 			for round := range 6 {
 				script := "set +e; exec 2>/dev/null"
@@ -270,11 +271,11 @@ func TestPublicationsEndWithTheJobsFiles(t *testing.T) {
 					script += replacer.Replace("\n[ -L $A -o -L $B ] || " + selectOne(commands))
 				}
 				t.Log(script)
-				j.mounts[random.IntN(2)].runScript(t, script+"\ntrue")
-				runOnHost(reference, script+"\ntrue")
+				j.mounts[random.IntN(2)].RunScript(t, script+"\ntrue")
+				RunOnHost(reference, script+"\ntrue")
 				j.publish(Publication{IsFinal: round == 5})
 				if round == 5 || paths.All {
-					expectTree(t, j.workingDirectory, describeTree(reference))
+					ExpectTree(t, j.WorkingDirectory, describeTree(reference))
 				} else if round == 2 {
 					j.restartMounts()
 				}

@@ -12,6 +12,7 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
@@ -19,8 +20,6 @@ var (
 	// ErrMappingConflict reports that a rank wrote a file through a shared mapping while another
 	// rank had the file mapped or changed the same page. Page writeback cannot merge their changes.
 	ErrMappingConflict = errors.New("conflicting use of a shared file mapping by two ranks")
-	// ErrClosed reports the use of a closed server or client, or of an disconnected mount.
-	ErrClosed = errors.New("job directory is closed")
 )
 
 // ServerConfig configures a Server. The callbacks are optional and run on their own goroutine.
@@ -59,9 +58,9 @@ type Server struct {
 	storage *serverStorage
 
 	mu   sync.Mutex
-	tree *tree
+	tree *Tree
 	// namespace holds the leases on namespaceInode.
-	namespace         inode
+	namespace         Inode
 	sessions          map[*session]struct{}
 	lastSessionNumber uint64
 	// failure is the reason why the server has stopped, or nil.
@@ -70,18 +69,18 @@ type Server struct {
 	// conflict is the first ErrMappingConflict. No snapshot is taken while there are conflictingCalls.
 	conflict         error
 	conflictingCalls []*call
-	splitPipes       map[*inode]*splitPipe
+	splitPipes       map[*Inode]*splitPipe
 
 	publication publicationState
 
-	lockedInodes map[*inode]struct{}
+	lockedInodes map[*Inode]struct{}
 	lockCount    int
 	// inheritedOpens lists, by rank, the inodes that are kept for the rank's next mount.
-	inheritedOpens map[uint32][]*inode
+	inheritedOpens map[uint32][]*Inode
 	replacedInodes []replacedInode
 
 	// openBaseFiles contains at least the inodes with an open file of a live base.
-	openBaseFiles     map[*inode]struct{}
+	openBaseFiles     map[*Inode]struct{}
 	lastBaseSequence  uint64
 	nextEvictionBytes int
 	// isPrivatePath is the result of findPrivatePaths, if the job has a live base.
@@ -93,18 +92,18 @@ type Server struct {
 // NewServer loads the directory in config.Image. ctx bounds only the loading.
 func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	loaded, saved, err := readTree(ctx, config.Image)
+	loaded, saved, err := ReadTree(ctx, config.Image)
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{
-		namespace:      inode{number: namespaceInode},
+		namespace:      Inode{number: wire.NamespaceInode},
 		config:         config,
 		tree:           loaded,
 		sessions:       map[*session]struct{}{},
-		lockedInodes:   map[*inode]struct{}{},
-		openBaseFiles:  map[*inode]struct{}{},
-		inheritedOpens: map[uint32][]*inode{},
+		lockedInodes:   map[*Inode]struct{}{},
+		openBaseFiles:  map[*Inode]struct{}{},
+		inheritedOpens: map[uint32][]*Inode{},
 	}
 	s.config.Image = nil // Accept replaces the image, and the first one must not stay referenced.
 	s.startPublication()
@@ -113,7 +112,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 	}
 	for _, record := range saved.Inodes {
 		for _, rank := range record.OpenRanks {
-			s.addInheritedOpen(loaded.inodes[record.Attributes.Inode], rank)
+			s.addInheritedOpen(loaded.Inodes[record.Attributes.Inode], rank)
 		}
 	}
 	scratch, err := blockmap.NewScratch(config.ScratchDirectory)
@@ -136,7 +135,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 func (s *Server) Close() {
 	s.cancel()
 	s.mu.Lock()
-	s.failure = cmp.Or(s.failure, ErrClosed)
+	s.failure = cmp.Or(s.failure, wire.ErrClosed)
 	s.closeSessionsLocked()
 	s.mu.Unlock()
 	s.storage.close()
@@ -167,7 +166,7 @@ func (s *Server) failLocked(err error) {
 	if !errors.Is(err, blockmap.ErrTooManyChunks) && !errors.Is(err, ErrBaseChanged) {
 		callback = s.config.OnFailure
 	}
-	if errors.Is(err, ErrDisconnected) {
+	if errors.Is(err, wire.ErrDisconnected) {
 		s.closeSessionsLocked()
 	} else {
 		for session := range s.sessions {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
 
 // The server examines a live base anew for each call, without its lock. The call is deferred meanwhile, and finds the result when it is executed again.
@@ -20,7 +21,7 @@ const maxBaseMetadataBytes = dirformat.MaxMetadataBytes / 2
 
 // baseQuery is an examination of an inode itself, of its entry name, or of all its entries.
 type baseQuery struct {
-	node      *inode
+	node      *Inode
 	name      string
 	isListing bool
 	// publishedSequence, if not 0, makes the examination of name follow that publication. bypassesCache makes it ask the file server for every component.
@@ -59,13 +60,13 @@ type baseResults struct {
 func convertBaseError(err error) error {
 	var errno unix.Errno
 	if errors.As(err, &errno) {
-		return guestError(errno)
+		return wire.GuestError(errno)
 	}
 	return err
 }
 
 func ignoreGuestError(err error) error {
-	if errors.As(err, new(guestError)) {
+	if errors.As(err, new(wire.GuestError)) {
 		return nil
 	}
 	return err
@@ -82,14 +83,14 @@ func (s *Server) finishBaseTask(c *call) {
 func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 	if result := c.base.byQuery[query]; result != nil && !result.isDone {
 		return nil, errDeferred
-	} else if result != nil && result.base == query.node.base {
+	} else if result != nil && result.base == query.node.Base {
 		return result, convertBaseError(result.err)
 	}
 	if c.base.byQuery == nil {
 		c.base.byQuery = map[baseQuery]*baseResult{}
 	}
 	s.lastBaseSequence++
-	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.base, publication: s.publication.complete}, query.node.base.getPath(), query.node.base.file
+	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.Base, publication: s.publication.complete}, query.node.Base.getPath(), query.node.Base.file
 	c.base.byQuery[query] = result
 	c.base.pendingCount++
 	go func() {
@@ -128,41 +129,41 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 }
 
 // updateBaseAttributes brings the attributes of node up to date, if it has a base.
-func (s *Server) updateBaseAttributes(c *call, node *inode) error {
+func (s *Server) updateBaseAttributes(c *call, node *Inode) error {
 	return s.applyBaseQuery(c, baseQuery{node: node})
 }
 
 // updateBaseEntry brings the entry name of directory up to date, unless it is the job's own.
-func (s *Server) updateBaseEntry(c *call, directory *inode, name string) error {
-	if entry := directory.children.byName[name]; entry != nil && entry.child.mayBeRenamedByHost() {
-		if err := s.updateBaseAttributes(c, entry.child); err != nil || entry.child != nil {
+func (s *Server) updateBaseEntry(c *call, directory *Inode, name string) error {
+	if entry := directory.Children.ByName[name]; entry != nil && entry.Child.mayBeRenamedByHost() {
+		if err := s.updateBaseAttributes(c, entry.Child); err != nil || entry.Child != nil {
 			return ignoreGuestError(err) // The job's own directory exists whatever the base says.
 		}
 	} else if entry != nil && !entry.isBase {
-		if err := s.checkPublishedEntry(c, entry); err != nil || entry.child != nil {
+		if err := s.checkPublishedEntry(c, entry); err != nil || entry.Child != nil {
 			return err
 		}
-	} else if entry != nil && directory.base == nil {
-		return s.updateBaseAttributes(c, entry.child) // It is an uploaded reference.
+	} else if entry != nil && directory.Base == nil {
+		return s.updateBaseAttributes(c, entry.Child) // It is an uploaded reference.
 	}
-	if _, isReserved := parseReopenPath(name); directory.number == rootInode && (isReserved || name == dirformat.RootsDirectory) {
+	if _, isReserved := dirformat.ParseReopenPath(name); directory.number == dirformat.RootInode && (isReserved || name == dirformat.RootsDirectory) {
 		return nil
 	}
 	return s.applyBaseQuery(c, baseQuery{node: directory, name: name})
 }
 
 // updateBaseListing brings all entries of directory up to date.
-func (s *Server) updateBaseListing(c *call, directory *inode) error {
+func (s *Server) updateBaseListing(c *call, directory *Inode) error {
 	return s.applyBaseQuery(c, baseQuery{node: directory, isListing: true})
 }
 
 func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
 	node := query.node
-	if node.base == nil || node.isUnlinked() && !node.base.isOpen() {
+	if node.Base == nil || node.isUnlinked() && !node.Base.isOpen() {
 		return nil
 	}
 	result, err := s.examineBase(c, query)
-	if errors.Is(err, guestError(unix.EACCES)) && node.isCreatedDirectory() {
+	if errors.Is(err, wire.GuestError(unix.EACCES)) && node.IsCreatedDirectory() {
 		return nil // The host's directory may have the mode of an earlier one, or belong to another user.
 	}
 	if err != nil || result.isApplied {
@@ -171,14 +172,14 @@ func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
 	if err := s.followHostRename(c, node, result); err != nil {
 		return err
 	}
-	switch isReference := node.children == nil && len(node.links) > 0 && node.getParent().base == nil; {
-	case node.canRepresent(result.status), isReference && !node.base.isOpen() && result.status != nil && dirformat.IsRegular(result.status.Mode):
-		s.tree.applyStatus(node, node.base.getPath(), result.status)
-	case node.children != nil && node.isBaseOnly():
+	switch isReference := node.Children == nil && len(node.Links) > 0 && node.getParent().Base == nil; {
+	case node.canRepresent(result.status), isReference && !node.Base.isOpen() && result.status != nil && dirformat.IsRegular(result.status.Mode):
+		s.tree.applyStatus(node, node.Base.getPath(), result.status)
+	case node.Children != nil && node.isBaseOnly():
 		// The kernel resolves the path again.
-		return cmp.Or(s.dropBaseLinks(c, []*link{node.links[0]}), error(guestError(unix.ESTALE)))
+		return cmp.Or(s.dropBaseLinks(c, []*Link{node.Links[0]}), error(wire.GuestError(unix.ESTALE)))
 	}
-	if node.children != nil {
+	if node.Children != nil {
 		if err := s.mergeBaseEntries(c, query, result); err != nil {
 			return err
 		}
@@ -191,9 +192,9 @@ func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
 func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) error {
 	directory := query.node
 	if query.isListing {
-		for _, entry := range slices.Collect(directory.children.iterateAfter(0)) {
-			if entry.child != nil && entry.child.mayBeRenamedByHost() && !entry.child.isSameDirectory(result.entries[entry.name]) {
-				if err := ignoreGuestError(s.updateBaseAttributes(c, entry.child)); err != nil {
+		for _, entry := range slices.Collect(directory.Children.iterateAfter(0)) {
+			if entry.Child != nil && entry.Child.mayBeRenamedByHost() && !entry.Child.isSameDirectory(result.entries[entry.Name]) {
+				if err := ignoreGuestError(s.updateBaseAttributes(c, entry.Child)); err != nil {
 					return err
 				}
 			}
@@ -202,14 +203,14 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 			return err
 		}
 	}
-	var outdated []*link
-	checkEntry := func(entry *link) {
-		if entry != nil && entry.isBase && entry.baseSequence < result.sequence && !entry.child.canRepresent(result.entries[entry.name]) {
+	var outdated []*Link
+	checkEntry := func(entry *Link) {
+		if entry != nil && entry.isBase && entry.baseSequence < result.sequence && !entry.Child.canRepresent(result.entries[entry.Name]) {
 			outdated = append(outdated, entry)
 		}
 	}
-	if checkEntry(directory.children.byName[query.name]); query.isListing {
-		for entry := range directory.children.iterateAfter(0) {
+	if checkEntry(directory.Children.ByName[query.name]); query.isListing {
+		for entry := range directory.Children.iterateAfter(0) {
 			checkEntry(entry)
 		}
 	}
@@ -218,20 +219,20 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 	}
 	s.evictBaseLinks()
 	for _, name := range slices.Sorted(maps.Keys(result.entries)) {
-		switch entry, status := directory.children.byName[name], result.entries[name]; {
+		switch entry, status := directory.Children.ByName[name], result.entries[name]; {
 		case status == nil || isRootsDirectory(directory, name):
 		case entry == nil && !directory.isWhitedOut(name, status):
 			if !s.tree.hasCapacity() {
-				return guestError(unix.ENOSPC)
+				return wire.GuestError(unix.ENOSPC)
 			}
 			endDelegation(directory)
 			lastInode := s.tree.lastInode
-			added := s.tree.addBaseLink(directory, name, status)
-			if added.baseSequence = result.sequence; added.child.number <= lastInode {
-				s.announceBaseRename(added.child)
+			added := s.tree.AddBaseLink(directory, name, status)
+			if added.baseSequence = result.sequence; added.Child.number <= lastInode {
+				s.announceBaseRename(added.Child)
 			}
 		case entry != nil && entry.isBase && entry.baseSequence < result.sequence:
-			s.tree.applyStatus(entry.child, path.Join(directory.base.getPath(), name), status)
+			s.tree.applyStatus(entry.Child, path.Join(directory.Base.getPath(), name), status)
 			entry.baseSequence = result.sequence
 		}
 	}
@@ -239,8 +240,8 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 }
 
 // dropBaseLinks removes entries that the host no longer has, once no client caches the name of a directory among them.
-func (s *Server) dropBaseLinks(c *call, entries []*link) error {
-	if slices.ContainsFunc(entries, func(entry *link) bool { return entry.child.children != nil }) {
+func (s *Server) dropBaseLinks(c *call, entries []*Link) error {
+	if slices.ContainsFunc(entries, func(entry *Link) bool { return entry.Child.Children != nil }) {
 		if c.base.pendingCount > 0 {
 			return errDeferred // A call is executed again once, so it waits for one kind of event at a time.
 		}
@@ -254,10 +255,10 @@ func (s *Server) dropBaseLinks(c *call, entries []*link) error {
 	return nil
 }
 
-func (s *Server) dropBaseLink(entry *link) {
-	node := entry.child
-	if node.children != nil {
-		for _, child := range slices.Collect(node.children.iterateAfter(0)) {
+func (s *Server) dropBaseLink(entry *Link) {
+	node := entry.Child
+	if node.Children != nil {
+		for _, child := range slices.Collect(node.Children.iterateAfter(0)) {
 			s.dropBaseLink(child)
 		}
 		s.tree.lostDirectories.addDirectory(node)
@@ -272,12 +273,12 @@ func (s *Server) evictBaseLinks() {
 	if s.tree.metadataBytes < max(maxBaseMetadataBytes, s.nextEvictionBytes) {
 		return
 	}
-	for _, node := range s.tree.inodes {
-		if sharing := node.sharing; node.children != nil || len(node.links) != 1 || !node.links[0].isBase || node.getParent().base == nil || node.base.isBusy ||
+	for _, node := range s.tree.Inodes {
+		if sharing := node.sharing; node.Children != nil || len(node.Links) != 1 || !node.Links[0].isBase || node.getParent().Base == nil || node.Base.isBusy ||
 			sharing != nil && len(sharing.opens)+len(sharing.inheritedRanks) > 0 {
 			continue
 		}
-		s.tree.removeBaseLink(node.links[0])
+		s.tree.removeBaseLink(node.Links[0])
 		s.deleteIfUnused(node)
 	}
 	s.nextEvictionBytes = s.tree.metadataBytes + dirformat.MaxMetadataBytes/8

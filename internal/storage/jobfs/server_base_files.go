@@ -21,8 +21,8 @@ import (
 const maxSavedOpenBytes = 32 << 20
 
 // runBaseTask runs task without the lock, unless node is busy with another. task returns what to do with the lock. c, which may be nil, waits for either.
-func (s *Server) runBaseTask(c *call, node *inode, task func() (finish func() error)) error {
-	base := node.base
+func (s *Server) runBaseTask(c *call, node *Inode, task func() (finish func() error)) error {
+	base := node.Base
 	if c != nil {
 		c.base.pendingCount++
 		base.waiters = append(base.waiters, c)
@@ -52,10 +52,10 @@ func (s *Server) runBaseTask(c *call, node *inode, task func() (finish func() er
 
 // holdBaseFile opens the base's file for node, if that is a regular file with a base. If the host has replaced it
 // since the lookup, node becomes the new one, as no rank has used the old.
-func (s *Server) holdBaseFile(c *call, node *inode) error {
-	base := node.base
+func (s *Server) holdBaseFile(c *call, node *Inode) error {
+	base := node.Base
 	switch {
-	case base == nil || base.file != nil || !dirformat.IsRegular(node.mode):
+	case base == nil || base.file != nil || !dirformat.IsRegular(node.Mode):
 		return nil
 	case c != nil && c.base.err != nil:
 		return c.base.err
@@ -67,11 +67,11 @@ func (s *Server) holdBaseFile(c *call, node *inode) error {
 			if err != nil {
 				return err
 			}
-			if s.failure != nil || node.base != base || s.tree.inodes[node.number] == nil {
+			if s.failure != nil || node.Base != base || s.tree.Inodes[node.number] == nil {
 				go opened.Close()
 				return nil //nolint:nilerr // The server has stopped, or nothing needs the file.
 			}
-			if node.isUnlinked() && !isSameBaseFile(base.reference, opened.Status) {
+			if node.isUnlinked() && !livebase.IsSameFile(base.reference, opened.Status) {
 				go opened.Close()
 				return unix.ESTALE // Another inode has the name. The kernel resolves the path again.
 			}
@@ -83,10 +83,10 @@ func (s *Server) holdBaseFile(c *call, node *inode) error {
 }
 
 // releaseBaseFile does not wait for the file system.
-func (n *inode) releaseBaseFile() {
-	if n.base.isOpen() && !n.base.isBusy {
-		go n.base.file.Close()
-		if n.base.file, n.record = nil, nil; n.live.GetIsExecuted() {
+func (n *Inode) releaseBaseFile() {
+	if n.Base.isOpen() && !n.Base.isBusy {
+		go n.Base.file.Close()
+		if n.Base.file, n.record = nil, nil; n.live.GetIsExecuted() {
 			n.updateLiveState(func(live *jobfspb.LiveState) { live.IsExecuted = false })
 		}
 	}
@@ -94,9 +94,9 @@ func (n *inode) releaseBaseFile() {
 
 // readBaseFile releases the lock meanwhile.
 func (s *Server) readBaseFile(c *call, request *jobfspb.Range) (*wire.Buffer, error) {
-	file := c.node.base.file
+	file := c.node.Base.file
 	s.mu.Unlock()
-	data, err := readHostFile(file, request.Offset, int(request.Length))
+	data, err := wire.ReadHostFile(file, request.Offset, int(request.Length))
 	if s.mu.Lock(); errors.Is(err, os.ErrClosed) { // The job has copied the file.
 		s.executeLocked(c)
 		return nil, errDeferred
@@ -105,15 +105,15 @@ func (s *Server) readBaseFile(c *call, request *jobfspb.Range) (*wire.Buffer, er
 }
 
 // copyFromBase precedes a change of node itself. It makes node the job's own, except for the entries of a directory.
-func (s *Server) copyFromBase(c *call, node *inode) error {
-	base := node.base
+func (s *Server) copyFromBase(c *call, node *Inode) error {
+	base := node.Base
 	switch {
 	case base == nil:
 		return nil
-	case node.children != nil:
+	case node.Children != nil:
 		s.tree.importDirectory(node)
 		return nil
-	case !dirformat.IsRegular(node.mode) || node.mode&dirformat.ModeUnreadable != 0:
+	case !dirformat.IsRegular(node.Mode) || node.Mode&dirformat.ModeUnreadable != 0:
 		s.tree.importFile(node)
 		return nil
 	case c.base.err != nil:
@@ -126,7 +126,7 @@ func (s *Server) copyFromBase(c *call, node *inode) error {
 	var status *livebase.Status
 	var readErr error
 	node.updateLiveState(func(live *jobfspb.LiveState) { live.UsesSlot, live.IsSaved = true, false })
-	wait := s.storage.fillSlot(node.slot, func(ctx context.Context, write func([]byte, uint64) error) (err error) {
+	wait := s.storage.fillSlot(node.Slot, func(ctx context.Context, write func([]byte, uint64) error) (err error) {
 		file := livebase.File{File: held}
 		if held != nil {
 			file.Status, readErr = s.config.Base.StatFile(ctx, held)
@@ -142,7 +142,7 @@ func (s *Server) copyFromBase(c *call, node *inode) error {
 	return s.runBaseTask(c, node, func() func() error {
 		err := wait()
 		return func() error {
-			if err = cmp.Or(err, readErr); err == nil && node.base == base && s.tree.inodes[node.number] != nil {
+			if err = cmp.Or(err, readErr); err == nil && node.Base == base && s.tree.Inodes[node.number] != nil {
 				s.tree.applyStatus(node, truePath, status)
 				base.isBusy = false
 				s.tree.importFile(node)
@@ -161,7 +161,7 @@ func copyHostFile(ctx context.Context, file *os.File, size uint64, write func(da
 	for offset := uint64(0); offset < size; offset += wire.MaxPayloadSize {
 		blocks := make(chan block, 1)
 		go func() {
-			data, err := readHostFile(file, offset, int(min(wire.MaxPayloadSize, size-offset)))
+			data, err := wire.ReadHostFile(file, offset, int(min(wire.MaxPayloadSize, size-offset)))
 			blocks <- block{data, err}
 		}()
 		select {
@@ -194,44 +194,44 @@ func (s *serverStorage) fillSlot(slot uint32, fill func(ctx context.Context, wri
 }
 
 // truncateBaseFile is copyFromBase for a regular file that is about to lose all its contents.
-func (s *Server) truncateBaseFile(node *inode) {
-	if node.base != nil {
-		s.storage.truncate(node.slot, 0)
+func (s *Server) truncateBaseFile(node *Inode) {
+	if node.Base != nil {
+		s.storage.truncate(node.Slot, 0)
 		s.tree.importFile(node)
 	}
 }
 
 // discardBaseContents precedes the deletion of a regular file.
-func (s *Server) discardBaseContents(node *inode) {
-	if node.base == nil {
+func (s *Server) discardBaseContents(node *Inode) {
+	if node.Base == nil {
 		return
 	}
 	if node.size = 0; node.live.GetUsesSlot() {
-		s.storage.truncate(node.slot, 0)
+		s.storage.truncate(node.Slot, 0)
 	}
 }
 
 // copyRenamedFromBase precedes a rename. What moves no longer follows the base, so it is copied whole. It returns the directories with a base that move.
-func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, replaced *inode) (directories []*inode, failure error) {
-	nodes := []*inode{moved}
+func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, replaced *Inode) (directories []*Inode, failure error) {
+	nodes := []*Inode{moved}
 	if rename.Exchange {
 		nodes = append(nodes, replaced)
 	}
 	for ; len(nodes) > 0 && failure == nil; nodes = nodes[1:] {
 		node := nodes[0]
-		if node.base == nil {
+		if node.Base == nil {
 			nodes = append(nodes, s.tree.listUploadedBasesIn(node)...)
 			continue
 		}
 		var err error
-		if node.children == nil || node.mode&dirformat.ModeUnreadable != 0 {
+		if node.Children == nil || node.Mode&dirformat.ModeUnreadable != 0 {
 			err = s.copyFromBase(c, node)
 		} else if err = s.updateBaseListing(c, node); err == nil {
-			for entry := range node.children.iterateAfter(0) {
-				nodes = append(nodes, entry.child)
+			for entry := range node.Children.iterateAfter(0) {
+				nodes = append(nodes, entry.Child)
 			}
 		}
-		if node.children != nil {
+		if node.Children != nil {
 			directories = append(directories, node)
 		}
 		if errors.Is(err, errDeferred) && c.base.pendingCount == 0 {
@@ -247,9 +247,9 @@ func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, rep
 }
 
 // listUploadedBasesIn returns what the upload has given a base below node, which has none.
-func (t *tree) listUploadedBasesIn(node *inode) (nodes []*inode) {
+func (t *Tree) listUploadedBasesIn(node *Inode) (nodes []*Inode) {
 	for _, other := range t.nestedBases {
-		if other.base != nil && !other.isUnlinked() && node.children != nil && node.contains(other.getParent()) {
+		if other.Base != nil && !other.isUnlinked() && node.Children != nil && node.contains(other.getParent()) {
 			nodes = append(nodes, other)
 		}
 	}
@@ -259,7 +259,7 @@ func (t *tree) listUploadedBasesIn(node *inode) (nodes []*inode) {
 // saveOpenBaseFiles puts the contents of open files into the next snapshot, so that a restart survives their replacement on the host.
 func (s *Server) saveOpenBaseFiles() {
 	for node := range s.openBaseFiles {
-		if !node.base.isOpen() {
+		if !node.Base.isOpen() {
 			delete(s.openBaseFiles, node)
 			continue
 		}
@@ -270,7 +270,7 @@ func (s *Server) saveOpenBaseFiles() {
 		if isMapped != node.live.GetIsMapped() {
 			node.updateLiveState(func(live *jobfspb.LiveState) { live.IsMapped = isMapped })
 		}
-		if node.live.GetIsSaved() || node.base.isBusy || node.size > maxSavedOpenBytes && !isMapped && !node.isUnlinked() {
+		if node.live.GetIsSaved() || node.Base.isBusy || node.size > maxSavedOpenBytes && !isMapped && !node.isUnlinked() {
 			continue
 		}
 		s.saveBaseFile(node)
@@ -278,10 +278,10 @@ func (s *Server) saveOpenBaseFiles() {
 }
 
 // saveBaseFile queues the copying of an open file, which precedes every later read of its slot and every later snapshot.
-func (s *Server) saveBaseFile(node *inode) {
+func (s *Server) saveBaseFile(node *Inode) {
 	node.updateLiveState(func(live *jobfspb.LiveState) { live.UsesSlot, live.IsSaved = true, true })
-	file, size, truePath := node.base.file, node.size, node.base.getPath()
-	wait := s.storage.fillSlot(node.slot, func(ctx context.Context, write func([]byte, uint64) error) error {
+	file, size, truePath := node.Base.file, node.size, node.Base.getPath()
+	wait := s.storage.fillSlot(node.Slot, func(ctx context.Context, write func([]byte, uint64) error) error {
 		if err := errors.Join(copyHostFile(ctx, file, size, write)); err != nil {
 			return fmt.Errorf("save %s, which the job has open: %w", truePath, err)
 		}
@@ -295,11 +295,11 @@ func (s *Server) saveBaseFile(node *inode) {
 }
 
 // saveProgram precedes the execution of node, so that the host cannot change the program's code.
-func (s *Server) saveProgram(c *call, node *inode) error {
+func (s *Server) saveProgram(c *call, node *Inode) error {
 	switch {
-	case !node.base.isOpen() || node.isRunningProgram():
+	case !node.Base.isOpen() || node.isRunningProgram():
 		return nil
-	case !node.live.GetIsSaved() && node.base.isBusy:
+	case !node.live.GetIsSaved() && node.Base.isBusy:
 		return s.runBaseTask(c, node, nil)
 	case !node.live.GetIsSaved():
 		s.saveBaseFile(node)
@@ -309,12 +309,12 @@ func (s *Server) saveProgram(c *call, node *inode) error {
 }
 
 // reopenBaseFile follows the loading of a file that ranks have open. If the base no longer has it, the saved contents take its place.
-func (s *Server) reopenBaseFile(ctx context.Context, node *inode) error {
-	truePath := node.base.getPath()
+func (s *Server) reopenBaseFile(ctx context.Context, node *Inode) error {
+	truePath := node.Base.getPath()
 	opened, err := s.config.Base.Open(ctx, truePath)
 	needsSavedVersion := (node.live.GetIsMapped() || node.live.GetIsExecuted()) && node.live.GetIsSaved()
-	if err == nil && isSameBaseFile(node.base.reference, opened.Status) && (!needsSavedVersion || hasVersion(opened.Status, node.describeVersion())) {
-		node.base.file, s.openBaseFiles[node] = opened.File, struct{}{}
+	if err == nil && livebase.IsSameFile(node.Base.reference, opened.Status) && (!needsSavedVersion || hasVersion(opened.Status, node.describeVersion())) {
+		node.Base.file, s.openBaseFiles[node] = opened.File, struct{}{}
 		return nil
 	}
 	if err == nil {
@@ -325,7 +325,7 @@ func (s *Server) reopenBaseFile(ctx context.Context, node *inode) error {
 	if !node.live.GetIsSaved() {
 		return fmt.Errorf("%w: the job has %s open, which has been removed or replaced, and is too large for a checkpoint", ErrBaseChanged, truePath)
 	}
-	for _, entry := range slices.Clone(node.links) {
+	for _, entry := range slices.Clone(node.Links) {
 		if entry.isBase {
 			s.tree.removeBaseLink(entry)
 		}
@@ -340,8 +340,8 @@ func (s *Server) closeBaseFiles() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for node := range s.openBaseFiles {
-		if node.base.isOpen() {
-			go node.base.file.Close()
+		if node.Base.isOpen() {
+			go node.Base.file.Close()
 		}
 	}
 	if s.config.Base != nil {

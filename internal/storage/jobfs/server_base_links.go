@@ -28,7 +28,7 @@ func changesContents(request *jobfspb.Request) bool {
 }
 
 // findHardLinks precedes a change of the contents of node. It adds the other names that node has in the live bases to the tree.
-func (s *Server) findHardLinks(c *call, node *inode) error {
+func (s *Server) findHardLinks(c *call, node *Inode) error {
 	unseen := node.live.GetUnseenLinks()
 	if unseen == nil {
 		return nil
@@ -60,7 +60,7 @@ func (s *Server) findHardLinks(c *call, node *inode) error {
 }
 
 // searchBase returns the result of search below tops for c, or errDeferred.
-func (s *Server) searchBase(c *call, tops []*inode, search livebase.Search) ([]string, error) {
+func (s *Server) searchBase(c *call, tops []*Inode, search livebase.Search) ([]string, error) {
 	if result, isStarted := c.base.searches[search]; isStarted {
 		return result.truePaths, convertBaseError(result.err)
 	}
@@ -69,7 +69,7 @@ func (s *Server) searchBase(c *call, tops []*inode, search livebase.Search) ([]s
 	}
 	var directories []string
 	for _, top := range tops {
-		directories = append(directories, top.base.getPath())
+		directories = append(directories, top.Base.getPath())
 	}
 	c.base.searches[search] = searchResult{err: errDeferred}
 	c.base.pendingCount++
@@ -84,32 +84,32 @@ func (s *Server) searchBase(c *call, tops []*inode, search livebase.Search) ([]s
 }
 
 // listBaseTops returns the directories with a base whose parent has none. An inner one precedes an outer one.
-func (t *tree) listBaseTops() []*inode {
-	tops := slices.DeleteFunc(append([]*inode{t.inodes[rootInode]}, t.nestedBases...), func(node *inode) bool {
-		return node.base == nil || node.children == nil || node.isUnlinked()
+func (t *Tree) listBaseTops() []*Inode {
+	tops := slices.DeleteFunc(append([]*Inode{t.Inodes[dirformat.RootInode]}, t.nestedBases...), func(node *Inode) bool {
+		return node.Base == nil || node.Children == nil || node.isUnlinked()
 	})
-	slices.SortStableFunc(tops, func(first, second *inode) int { return len(second.base.getPath()) - len(first.base.getPath()) })
+	slices.SortStableFunc(tops, func(first, second *Inode) int { return len(second.Base.getPath()) - len(first.Base.getPath()) })
 	return tops
 }
 
 // lookUpTruePath adds the base links on the way to truePath, and returns its inode or nil. isReached means that the job has that entry, or has removed or replaced it.
-func (s *Server) lookUpTruePath(c *call, tops []*inode, truePath string) (node *inode, isReached bool, err error) {
-	index := slices.IndexFunc(tops, func(top *inode) bool { return pathname.IsWithin(truePath, top.base.getPath()) })
+func (s *Server) lookUpTruePath(c *call, tops []*Inode, truePath string) (node *Inode, isReached bool, err error) {
+	index := slices.IndexFunc(tops, func(top *Inode) bool { return pathname.IsWithin(truePath, top.Base.getPath()) })
 	if index < 0 {
 		return nil, false, nil
 	}
 	node = tops[index]
-	for name := range strings.FieldsFuncSeq(strings.TrimPrefix(truePath, node.base.getPath()), func(character rune) bool { return character == '/' }) {
-		if node.children == nil || node.base == nil {
-			return nil, node.children == nil, nil
+	for name := range strings.FieldsFuncSeq(strings.TrimPrefix(truePath, node.Base.getPath()), func(character rune) bool { return character == '/' }) {
+		if node.Children == nil || node.Base == nil {
+			return nil, node.Children == nil, nil
 		} else if err := s.updateBaseEntry(c, node, name); err != nil {
 			return nil, false, err
 		}
-		entry := node.children.byName[name]
+		entry := node.Children.ByName[name]
 		if entry == nil {
 			return nil, true, nil
 		}
-		node = entry.child
+		node = entry.Child
 	}
 	return node, true, nil
 }

@@ -11,8 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
 
 // When the host renames a directory in which the job has changed something, the server moves it to the new path together with those changes
@@ -34,17 +36,17 @@ func listEntriesInBases(entries []*jobfspb.Entry) (selected []*jobfspb.Entry) {
 
 // mayBeRenamedByHost reports whether n is a directory of the job's state below a root, which the server has seen in the base.
 // Without a birth time, a new directory with its inode number would pass for it.
-func (n *inode) mayBeRenamedByHost() bool {
-	return n.children != nil && n.base != nil && n.base.reference.BirthTime != 0 && len(n.links) > 0 && !n.links[0].isBase && n.getParent().base != nil
+func (n *Inode) mayBeRenamedByHost() bool {
+	return n.Children != nil && n.Base != nil && n.Base.reference.BirthTime != 0 && len(n.Links) > 0 && !n.Links[0].isBase && n.getParent().Base != nil
 }
 
 // isSameDirectory reports whether status, which may be nil, is that of the directory that n was last seen as.
-func (n *inode) isSameDirectory(status *livebase.Status) bool {
-	return status != nil && isSameBaseFile(n.base.reference, status)
+func (n *Inode) isSameDirectory(status *livebase.Status) bool {
+	return status != nil && livebase.IsSameFile(n.Base.reference, status)
 }
 
 // identifyDirectories examines directories into which a publication has written, so that the server recognizes them after a rename.
-func (s *Server) identifyDirectories(directories map[*inode]*baseState) {
+func (s *Server) identifyDirectories(directories map[*Inode]*baseState) {
 	publication := s.publication.complete
 	for node, base := range directories {
 		truePath := base.getPath()
@@ -53,7 +55,7 @@ func (s *Server) identifyDirectories(directories map[*inode]*baseState) {
 			statuses, err := s.config.Base.Stat(s.ctx, truePath)
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			if err != nil || node.base != base || !node.canRepresent(statuses[0]) {
+			if err != nil || node.Base != base || !node.canRepresent(statuses[0]) {
 				return
 			}
 			if base.reference.Inode == 0 {
@@ -67,11 +69,11 @@ func (s *Server) identifyDirectories(directories map[*inode]*baseState) {
 }
 
 // followHostRename returns nil if node stays at its path. Otherwise c is deferred, or must resolve its path again. result is an examination of node.
-func (s *Server) followHostRename(c *call, node *inode, result *baseResult) error {
+func (s *Server) followHostRename(c *call, node *Inode, result *baseResult) error {
 	if !node.mayBeRenamedByHost() {
 		return nil
 	}
-	base := node.base
+	base := node.Base
 	if node.isSameDirectory(result.status) {
 		base.seenPublication = max(base.seenPublication, result.publication)
 		return nil
@@ -89,16 +91,16 @@ func (s *Server) followHostRename(c *call, node *inode, result *baseResult) erro
 		base.reference, node.record = &jobfspb.BaseReference{Path: base.reference.Path}, nil
 		return nil
 	}
-	if target := parent.children.byName[name]; target != nil && !target.isBase || node.contains(parent) {
-		return fmt.Errorf("%w: %s was renamed to %s while the job ran, and the job has changed files under both paths", ErrBaseChanged, base.getPath(), path.Join(parent.base.getPath(), name))
+	if target := parent.Children.ByName[name]; target != nil && !target.isBase || node.contains(parent) {
+		return fmt.Errorf("%w: %s was renamed to %s while the job ran, and the job has changed files under both paths", ErrBaseChanged, base.getPath(), path.Join(parent.Base.getPath(), name))
 	}
 	if c.base.pendingCount > 0 {
 		return errDeferred
 	}
 	published := s.listPublishedEntriesIn(node)
-	changed := node.appendDirectories([]*inode{node.getParent(), parent, &s.namespace})
+	changed := node.appendDirectories([]*Inode{node.getParent(), parent, &s.namespace})
 	for _, entry := range published {
-		changed = append(changed, entry.child)
+		changed = append(changed, entry.Child)
 	}
 	if err := prepareChange(c, changed...); err != nil {
 		return err
@@ -107,14 +109,14 @@ func (s *Server) followHostRename(c *call, node *inode, result *baseResult) erro
 	for _, entry := range published {
 		s.supersedeEntry(entry)
 	}
-	if target := parent.children.byName[name]; target != nil {
+	if target := parent.Children.ByName[name]; target != nil {
 		s.dropBaseLink(target)
 	}
 	s.moveDirectory(node, parent, name)
 	s.recordNewName(parent, []byte(name))
 	s.announceBaseRename(node)
-	if request := c.request; c.node != nil && node.contains(c.node) && (request.GetLookup() != nil || changesNames(request)) {
-		return guestError(unix.ESTALE) // The client may have cached the old name.
+	if request := c.request; c.node != nil && node.contains(c.node) && (request.GetLookup() != nil || fsclient.ChangesNames(request)) {
+		return wire.GuestError(unix.ESTALE) // The client may have cached the old name.
 	}
 	_, err = s.examineBase(c, baseQuery{node: node})
 	return err
@@ -122,19 +124,19 @@ func (s *Server) followHostRename(c *call, node *inode, result *baseResult) erro
 
 // findRenamedDirectory returns the parent and the name that the live bases now have for node, or nil. It does not look for a
 // directory that leads to the home directory or to the working directory, which keep their paths, nor for a private one.
-func (s *Server) findRenamedDirectory(c *call, node *inode) (parent *inode, name string, err error) {
-	jobPath, reference, tops := node.getJobPath(), node.base.reference, s.tree.listBaseTops()
+func (s *Server) findRenamedDirectory(c *call, node *Inode) (parent *Inode, name string, err error) {
+	jobPath, reference, tops := node.GetJobPath(), node.Base.reference, s.tree.listBaseTops()
 	if s.isPrivatePath(jobPath) || slices.ContainsFunc(s.uploadedBaseInputs, func(input *jobfspb.Entry) bool {
 		return isAtOrBelow(string(input.Path), jobPath) && (input.HasPrivateDotFiles || dirformat.IsDirectory(input.Mode) && len(input.BasePath) == 0)
 	}) {
 		return nil, "", nil
 	}
 	truePaths, err := s.searchBase(c, tops, livebase.Search{TruePath: string(reference.Path), Inode: reference.Inode, LinkCount: 1, IsDirectory: true})
-	if err != nil || len(truePaths) == 0 || truePaths[0] == node.base.getPath() {
+	if err != nil || len(truePaths) == 0 || truePaths[0] == node.Base.getPath() {
 		return nil, "", err
 	}
 	parent, _, err = s.lookUpTruePath(c, tops, path.Dir(truePaths[0]))
-	if name = path.Base(truePaths[0]); err != nil || parent == nil || parent.children == nil || parent.base == nil || s.isPrivatePath(path.Join(parent.getJobPath(), name)) {
+	if name = path.Base(truePaths[0]); err != nil || parent == nil || parent.Children == nil || parent.Base == nil || s.isPrivatePath(path.Join(parent.GetJobPath(), name)) {
 		return nil, "", err
 	}
 	result, err := s.examineBase(c, baseQuery{node: parent, name: name, bypassesCache: true})
@@ -145,11 +147,11 @@ func (s *Server) findRenamedDirectory(c *call, node *inode) (parent *inode, name
 }
 
 // listPublishedEntriesIn returns the files at any depth in directory that were published before the host renamed it.
-func (s *Server) listPublishedEntriesIn(directory *inode) (entries []*link) {
+func (s *Server) listPublishedEntriesIn(directory *Inode) (entries []*Link) {
 	for _, inner := range directory.appendDirectories(nil) {
-		for entry := range inner.children.iterateAfter(0) {
-			if node := entry.child; node.mayBeSuperseded() && node.sharing.recallCount == 0 && len(node.links) == 1 && (!entry.isInput || node.version > 0) {
-				if sequence := s.findPublishedSequence(entry); sequence > 0 && sequence <= directory.base.seenPublication {
+		for entry := range inner.Children.iterateAfter(0) {
+			if node := entry.Child; node.mayBeSuperseded() && node.sharing.recallCount == 0 && len(node.Links) == 1 && (!entry.IsInput || node.Version > 0) {
+				if sequence := s.findPublishedSequence(entry); sequence > 0 && sequence <= directory.Base.seenPublication {
 					entries = append(entries, entry)
 				}
 			}
@@ -159,24 +161,24 @@ func (s *Server) listPublishedEntriesIn(directory *inode) (entries []*link) {
 }
 
 // moveDirectory gives node another path as if the job had always found it there. parent has no entry called name.
-func (s *Server) moveDirectory(node, parent *inode, name string) {
-	t, previous := s.tree, node.links[0]
-	oldJobPath, oldTruePath, newTruePath := node.getJobPath(), node.base.getPath(), path.Join(parent.base.getPath(), name)
-	if whiteout := previous.parent.children.whiteouts[previous.name]; whiteout != nil {
-		t.removeWhiteout(previous.parent, previous.name)
-		t.addWhiteout(parent, &jobfspb.Whiteout{Name: []byte(name), Fingerprints: whiteout.Fingerprints, Children: whiteout.Children})
+func (s *Server) moveDirectory(node, parent *Inode, name string) {
+	t, previous := s.tree, node.Links[0]
+	oldJobPath, oldTruePath, newTruePath := node.GetJobPath(), node.Base.getPath(), path.Join(parent.Base.getPath(), name)
+	if whiteout := previous.Parent.Children.Whiteouts[previous.Name]; whiteout != nil {
+		t.removeWhiteout(previous.Parent, previous.Name)
+		t.AddWhiteout(parent, &jobfspb.Whiteout{Name: []byte(name), Fingerprints: whiteout.Fingerprints, Children: whiteout.Children})
 	}
 	t.removeBaseLink(previous)
 	t.importDirectory(parent)
-	parent.children.lastCookie++
-	t.insertLink(&link{parent: parent, child: node, name: name, cookie: parent.children.lastCookie, isInput: previous.isInput})
+	parent.Children.lastCookie++
+	t.insertLink(&Link{Parent: parent, Child: node, Name: name, cookie: parent.Children.lastCookie, IsInput: previous.IsInput})
 	parent.record = nil
 
 	oldPaths := map[string]bool{}
 	for _, input := range slices.Concat(s.uploadedBaseInputs, t.baseInputs) {
 		if inputPath := string(input.Path); isAtOrBelow(inputPath, oldJobPath) {
 			moved := proto.CloneOf(input)
-			moved.Path, moved.BasePath, oldPaths[inputPath] = []byte(node.getJobPath()+strings.TrimPrefix(inputPath, oldJobPath)), nil, true
+			moved.Path, moved.BasePath, oldPaths[inputPath] = []byte(node.GetJobPath()+strings.TrimPrefix(inputPath, oldJobPath)), nil, true
 			t.addBaseInput(moved)
 		}
 	}
@@ -192,12 +194,12 @@ func (s *Server) moveDirectory(node, parent *inode, name string) {
 		return moved
 	}
 	for _, directory := range node.appendDirectories(nil) {
-		if directory.record = nil; directory.base != nil {
-			directory.base = &baseState{reference: moveReference(directory.base.reference)}
+		if directory.record = nil; directory.Base != nil {
+			directory.Base = &baseState{reference: moveReference(directory.Base.reference)}
 		}
-		for entry := range directory.children.iterateAfter(0) {
-			if file := entry.child; file.children == nil && file.base != nil {
-				file.base.reference, file.record = moveReference(file.base.reference), nil
+		for entry := range directory.Children.iterateAfter(0) {
+			if file := entry.Child; file.Children == nil && file.Base != nil {
+				file.Base.reference, file.record = moveReference(file.Base.reference), nil
 			}
 		}
 	}

@@ -17,19 +17,19 @@ import (
 // See journal/live-base.md.
 
 // isPublishedVersion reports whether n has not changed since watchPublishedFiles selected it.
-func (n *inode) isPublishedVersion() bool {
+func (n *Inode) isPublishedVersion() bool {
 	return n.sharing != nil && n.sharing.publishedSequence > 0 && max(n.closeState.sequence, n.closeState.changeSequence) <= n.sharing.publishedSequence
 }
 
 // findPublishedSequence returns the sequence of the version of entry if a publication has written that to the base, or 0.
-func (s *Server) findPublishedSequence(entry *link) uint64 {
-	node, published, paths := entry.child, s.publication.complete, s.config.PublishedPaths
-	if entry.parent.base == nil || entry.isBase || !dirformat.IsRegular(node.mode) && !dirformat.IsSymlink(node.mode) || node.mode&dirformat.ModeUnreadable != 0 {
+func (s *Server) findPublishedSequence(entry *Link) uint64 {
+	node, published, paths := entry.Child, s.publication.complete, s.config.PublishedPaths
+	if entry.Parent.Base == nil || entry.isBase || !dirformat.IsRegular(node.Mode) && !dirformat.IsSymlink(node.Mode) || node.Mode&dirformat.ModeUnreadable != 0 {
 		return 0
 	}
 	sequence := max(node.closeState.sequence, entry.sequence)
-	for directory := entry.parent; len(directory.links) > 0; directory = directory.getParent() {
-		sequence = max(sequence, directory.links[0].sequence)
+	for directory := entry.Parent; len(directory.Links) > 0; directory = directory.getParent() {
+		sequence = max(sequence, directory.Links[0].sequence)
 	}
 	if sequence == 0 || max(sequence, node.closeState.changeSequence) > published {
 		return 0
@@ -45,16 +45,16 @@ func (s *Server) findPublishedSequence(entry *link) uint64 {
 
 // watchPublishedFiles follows a complete publication. It recalls the leases on the new files, so that their lookups reach the server.
 func (s *Server) watchPublishedFiles() {
-	if !s.tree.hasLiveBase {
+	if !s.tree.HasLiveBase {
 		return
 	}
-	directories := map[*inode]*baseState{}
-	for _, node := range s.tree.inodes {
-		if !node.isPublishedVersion() && slices.ContainsFunc(node.links, func(entry *link) bool { return s.findPublishedSequence(entry) > 0 }) {
+	directories := map[*Inode]*baseState{}
+	for _, node := range s.tree.Inodes {
+		if !node.isPublishedVersion() && slices.ContainsFunc(node.Links, func(entry *Link) bool { return s.findPublishedSequence(entry) > 0 }) {
 			node.getSharing().publishedSequence = s.publication.complete
 			recallLeases(node, func(*session, heldLease) bool { return true })
-			for directory := node.getParent(); directory.base != nil && directories[directory] == nil; directory = directory.getParent() {
-				directories[directory] = directory.base
+			for directory := node.getParent(); directory.Base != nil && directories[directory] == nil; directory = directory.getParent() {
+				directories[directory] = directory.Base
 			}
 		}
 	}
@@ -62,16 +62,16 @@ func (s *Server) watchPublishedFiles() {
 }
 
 // isSupersededBy reports whether status, which is nil for a missing file, is someone else's change of the published entry l.
-func (l *link) isSupersededBy(status *livebase.Status) bool {
-	node := l.child
+func (l *Link) isSupersededBy(status *livebase.Status) bool {
+	node := l.Child
 	// A publication writes no contents for a change of attributes, or for a hard link that was found after its file was published.
-	isUnwritten := l.isInput && (node.version == 0 && status == nil || (node.version == 0 || len(node.links) > 1) && status != nil && l.parent.isWhitedOut(l.name, status))
+	isUnwritten := l.IsInput && (node.Version == 0 && status == nil || (node.Version == 0 || len(node.Links) > 1) && status != nil && l.Parent.isWhitedOut(l.Name, status))
 	switch {
 	case isUnwritten:
 		return false
 	case status == nil:
 		return true
-	case dirformat.IsSymlink(node.mode):
+	case dirformat.IsSymlink(node.Mode):
 		return !bytes.Equal(status.SymlinkTarget, node.symlinkTarget)
 	}
 	// Only the owner of a file can set its time after an append.
@@ -80,9 +80,9 @@ func (l *link) isSupersededBy(status *livebase.Status) bool {
 }
 
 // checkPublishedEntries is checkPublishedEntry for the entries of directory that differ from listing.
-func (s *Server) checkPublishedEntries(c *call, directory *inode, listing map[string]*livebase.Status) error {
-	for _, entry := range slices.Collect(directory.children.iterateAfter(0)) {
-		if entry.child == nil || !entry.child.isPublishedVersion() || !entry.isSupersededBy(listing[entry.name]) {
+func (s *Server) checkPublishedEntries(c *call, directory *Inode, listing map[string]*livebase.Status) error {
+	for _, entry := range slices.Collect(directory.Children.iterateAfter(0)) {
+		if entry.Child == nil || !entry.Child.isPublishedVersion() || !entry.isSupersededBy(listing[entry.Name]) {
 			continue
 		}
 		if err := s.checkPublishedEntry(c, entry); err != nil && (!errors.Is(err, errDeferred) || c.base.pendingCount == 0) {
@@ -96,17 +96,17 @@ func (s *Server) checkPublishedEntries(c *call, directory *inode, listing map[st
 }
 
 // mayBeSuperseded is false for a file that a rank has locked or open for writing.
-func (n *inode) mayBeSuperseded() bool {
+func (n *Inode) mayBeSuperseded() bool {
 	return n.isPublishedVersion() && !n.closeState.isOpen && len(n.sharing.locks) == 0 && !n.sharing.isLogFile
 }
 
 // checkPublishedEntry removes entry if it is published and superseded.
-func (s *Server) checkPublishedEntry(c *call, entry *link) error {
-	node, directory := entry.child, entry.parent
+func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
+	node, directory := entry.Child, entry.Parent
 	if !node.mayBeSuperseded() {
 		return nil
 	}
-	query := baseQuery{node: directory, name: entry.name, publishedSequence: s.findPublishedSequence(entry)}
+	query := baseQuery{node: directory, name: entry.Name, publishedSequence: s.findPublishedSequence(entry)}
 	if query.publishedSequence == 0 {
 		return nil
 	}
@@ -115,7 +115,7 @@ func (s *Server) checkPublishedEntry(c *call, entry *link) error {
 		result, err := s.examineBase(c, query)
 		if errors.Is(err, errDeferred) {
 			return err
-		} else if err != nil || !entry.isSupersededBy(result.entries[entry.name]) {
+		} else if err != nil || !entry.isSupersededBy(result.entries[entry.Name]) {
 			return nil //nolint:nilerr // The job's copy stays valid if the base cannot be examined.
 		}
 		if err := s.followHostRename(c, directory, result); err != nil {
@@ -138,14 +138,14 @@ func (s *Server) checkPublishedEntry(c *call, entry *link) error {
 }
 
 // supersedeEntry removes entry together with its input and its whiteout, so that no later output changes the path.
-func (s *Server) supersedeEntry(entry *link) {
-	node := entry.child
+func (s *Server) supersedeEntry(entry *Link) {
+	node := entry.Child
 	input := &jobfspb.Entry{Path: []byte(entry.getJobPath()), IsSuperseded: true, ModificationTime: node.modificationTime}
 	if node.hasOnlyAppends() {
 		input.Size = node.size - node.live.GetAppendOffset()
 	}
 	s.tree.addBaseInput(input)
-	s.tree.removeWhiteout(entry.parent, entry.name)
+	s.tree.removeWhiteout(entry.Parent, entry.Name)
 	s.tree.removeBaseLink(entry)
 	node.sharing.isSuperseded = node.isUnlinked()
 	s.retainReplacedInode(node)

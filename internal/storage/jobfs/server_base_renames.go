@@ -8,6 +8,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
 
 // A directory that vanishes from a live base may have been renamed, and a process may be in it. It keeps its inode number if it is found
@@ -28,17 +29,17 @@ type lostDirectories struct {
 	numbers    map[baseIdentity]uint64
 }
 
-func (l *lostDirectories) addDirectory(node *inode) {
+func (l *lostDirectories) addDirectory(node *Inode) {
 	if l.references == nil || len(l.numbers) >= maxLostDirectoryCount {
 		*l = lostDirectories{map[uint64]*jobfspb.BaseReference{}, map[baseIdentity]uint64{}}
 	}
-	if reference := node.base.reference; reference.Inode != 0 {
+	if reference := node.Base.reference; reference.Inode != 0 {
 		l.references[node.number], l.numbers[baseIdentity{reference.Inode, reference.BirthTime}] = reference, node.number
 	}
 }
 
 // takeLostDirectory returns the inode, without a link, that stood for the directory with status, or nil.
-func (t *tree) takeLostDirectory(status *livebase.Status) *inode {
+func (t *Tree) takeLostDirectory(status *livebase.Status) *Inode {
 	identity := baseIdentity{status.Inode, status.BirthTime}
 	number := t.lostDirectories.numbers[identity]
 	if number == 0 || status.Mode&unix.S_IFMT != unix.S_IFDIR {
@@ -46,11 +47,11 @@ func (t *tree) takeLostDirectory(status *livebase.Status) *inode {
 	}
 	delete(t.lostDirectories.numbers, identity)
 	delete(t.lostDirectories.references, number)
-	node := t.inodes[number]
+	node := t.Inodes[number]
 	if node == nil {
 		node = t.createNumberedInode(number, status.Mode, nil, 0)
 	}
-	node.base = &baseState{}
+	node.Base = &baseState{}
 	return node
 }
 
@@ -61,13 +62,13 @@ func (s *Server) dispatchWithLostDirectories(c *call) error {
 			if err := s.findLostDirectory(c, number, reference); err != nil {
 				return err
 			}
-			c.node = s.tree.inodes[c.request.Inode]
+			c.node = s.tree.Inodes[c.request.Inode]
 		}
 	}
 	wasLinked := c.node != nil && !c.node.isUnlinked()
 	err := s.dispatchInodeCall(c)
 	// The kernel repeats other calls after ESTALE.
-	if wasLinked && c.request.GetReadDirectory() != nil && errors.Is(err, guestError(unix.ESTALE)) && c.node.isUnlinked() {
+	if wasLinked && c.request.GetReadDirectory() != nil && errors.Is(err, wire.GuestError(unix.ESTALE)) && c.node.isUnlinked() {
 		return s.dispatchWithLostDirectories(c)
 	}
 	return err
@@ -84,16 +85,16 @@ func (s *Server) findLostDirectory(c *call, number uint64, reference *jobfspb.Ba
 		parent, _, err := s.lookUpTruePath(c, tops, path.Dir(truePath))
 		if err != nil {
 			return err
-		} else if parent == nil || parent.children == nil || parent.base == nil {
+		} else if parent == nil || parent.Children == nil || parent.Base == nil {
 			continue
 		}
 		// A lookup that preceded the loss has given the directory a second number.
-		if entry := parent.children.byName[path.Base(truePath)]; entry != nil && entry.isBase && entry.child.base.reference.Inode == reference.Inode {
-			if err := s.dropBaseLinks(c, []*link{entry}); err != nil {
+		if entry := parent.Children.ByName[path.Base(truePath)]; entry != nil && entry.isBase && entry.Child.Base.reference.Inode == reference.Inode {
+			if err := s.dropBaseLinks(c, []*Link{entry}); err != nil {
 				return err
 			}
 			s.tree.lostDirectories.numbers[baseIdentity{reference.Inode, reference.BirthTime}] = number
-			delete(c.base.byQuery, baseQuery{node: parent, name: entry.name})
+			delete(c.base.byQuery, baseQuery{node: parent, name: entry.Name})
 		}
 		if err := s.updateBaseEntry(c, parent, path.Base(truePath)); err != nil {
 			return err
@@ -104,6 +105,6 @@ func (s *Server) findLostDirectory(c *call, number uint64, reference *jobfspb.Ba
 }
 
 // announceBaseRename tells every mount the new path of a lost directory. No call waits for that, because its process may hold the kernel's lock of a parent.
-func (s *Server) announceBaseRename(node *inode) {
+func (s *Server) announceBaseRename(node *Inode) {
 	s.announceRename(&call{request: &jobfspb.Request{OneWay: true}, response: &jobfspb.Response{}, isApplied: true}, node)
 }

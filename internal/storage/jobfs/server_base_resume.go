@@ -21,14 +21,14 @@ var ErrBaseChanged = errors.New("a live base has changed")
 
 // openBase connects the loaded tree to its live bases.
 func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfspb.Tree) error {
-	if !s.tree.hasLiveBase {
+	if !s.tree.HasLiveBase {
 		return nil
 	}
 	if s.config.Base == nil {
 		return errors.New("the job directory has a live base, and the server has no reader for it")
 	}
 	manifest := &jobfspb.InputManifest{}
-	if err := sparse.ReadMessage(ctx, image, manifestExtent, dirformat.Version, manifest); err != nil {
+	if err := sparse.ReadMessage(ctx, image, dirformat.ManifestExtent, dirformat.Version, manifest); err != nil {
 		return err
 	}
 	for _, input := range manifest.Entries {
@@ -39,17 +39,17 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 		}
 	}
 	s.isPrivatePath, s.uploadedBaseInputs = findPrivatePaths(manifest.Entries), listEntriesInBases(manifest.Entries)
-	if top := s.tree.inodes[rootInode].base; top != nil {
+	if top := s.tree.Inodes[dirformat.RootInode].Base; top != nil {
 		if err := s.config.Base.HoldDirectory(ctx, top.getPath()); err != nil {
 			return fmt.Errorf("open the working directory %s: %w", top.getPath(), err)
 		}
 	}
 	for _, record := range saved.Inodes {
-		node := s.tree.inodes[record.Attributes.Inode]
-		if node.base != nil && node.getParent().base == nil {
+		node := s.tree.Inodes[record.Attributes.Inode]
+		if node.Base != nil && node.getParent().Base == nil {
 			s.tree.nestedBases = append(s.tree.nestedBases, node)
 		}
-		if len(record.OpenRanks) > 0 && node.base != nil && dirformat.IsRegular(node.mode) {
+		if len(record.OpenRanks) > 0 && node.Base != nil && dirformat.IsRegular(node.Mode) {
 			if err := s.reopenBaseFile(ctx, node); err != nil {
 				return err
 			}
@@ -63,7 +63,7 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 
 // hideLaterOutput makes the live bases look as if neither image, a later state of this job, nor any output that was rolled back before it had been written to them.
 func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, inputID string) error {
-	later, _, err := readTree(ctx, image)
+	later, _, err := ReadTree(ctx, image)
 	if err != nil {
 		return err
 	}
@@ -74,22 +74,22 @@ func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, input
 	}
 	for _, change := range s.tree.undoneChanges {
 		jobPath := string(change.Path)
-		parent, name := s.tree.findDirectory(path.Dir(jobPath)), path.Base(jobPath)
-		if parent == nil || parent.base == nil {
+		parent, name := s.tree.FindDirectory(path.Dir(jobPath)), path.Base(jobPath)
+		if parent == nil || parent.Base == nil {
 			continue
 		}
 		if change.Outputs != nil {
-			s.tree.addWhiteout(parent, change.Outputs)
+			s.tree.AddWhiteout(parent, change.Outputs)
 		}
-		if existing := parent.children.byName[name]; change.Input.GetFirstChangeTime() > importTimes[jobPath] && (existing == nil || existing.isBase) {
+		if existing := parent.Children.ByName[name]; change.Input.GetFirstChangeTime() > importTimes[jobPath] && (existing == nil || existing.isBase) {
 			err := s.restoreBaseInput(ctx, parent, change, inputID)
-			if truePath := path.Join(parent.base.getPath(), name); errors.Is(err, unix.EACCES) {
+			if truePath := path.Join(parent.Base.getPath(), name); errors.Is(err, unix.EACCES) {
 				return fmt.Errorf("%w: the job's earlier run has changed %s, and the job's owner may not read its previous version; restore the permissions and resume the job", ErrBaseChanged, truePath)
 			} else if err != nil {
 				return fmt.Errorf("restore %s: %w", truePath, err)
 			}
 		}
-		if existing := parent.children.byName[name]; existing != nil && existing.isBase && change.Outputs != nil {
+		if existing := parent.Children.ByName[name]; existing != nil && existing.isBase && change.Outputs != nil {
 			s.dropBaseLink(existing) // The next lookup finds it again, unless it is an output.
 		}
 	}
@@ -97,9 +97,9 @@ func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, input
 }
 
 // restoreBaseInput imports the input of change into parent, which has the whiteout for its outputs. A version that someone else has put there stays live.
-func (s *Server) restoreBaseInput(ctx context.Context, parent *inode, change *jobfspb.UndoneChange, inputID string) error {
+func (s *Server) restoreBaseInput(ctx context.Context, parent *Inode, change *jobfspb.UndoneChange, inputID string) error {
 	input, name := change.Input, path.Base(string(change.Path))
-	truePath := path.Join(parent.base.getPath(), name)
+	truePath := path.Join(parent.Base.getPath(), name)
 	var file livebase.File
 	if !dirformat.IsDirectory(input.Mode) {
 		statuses, err := s.config.Base.Stat(ctx, truePath)
@@ -127,30 +127,30 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *inode, change *jo
 		}
 	}
 	original := &livebase.Status{Mode: input.Mode, GroupID: input.GetGroupId(), Size: input.Size, ModificationTime: input.ModificationTime, ChangeTime: input.ModificationTime, SymlinkTarget: input.SymlinkTarget}
-	existing := parent.children.byName[name]
+	existing := parent.Children.ByName[name]
 	linked := s.tree.baseHardLinks[input.HardLinkKey]
-	if existing != nil && (linked != nil && linked != existing.child || (existing.child.mode^input.Mode)&unix.S_IFMT != 0 || !bytes.Equal(existing.child.symlinkTarget, input.SymlinkTarget)) {
+	if existing != nil && (linked != nil && linked != existing.Child || (existing.Child.Mode^input.Mode)&unix.S_IFMT != 0 || !bytes.Equal(existing.Child.symlinkTarget, input.SymlinkTarget)) {
 		s.dropBaseLink(existing)
 		existing = nil
 	}
 	if existing == nil {
 		existing = s.tree.addBaseLinkTo(linked, parent, name, original)
 	}
-	node := existing.child
-	if node.children != nil {
+	node := existing.Child
+	if node.Children != nil {
 		s.tree.applyStatus(node, truePath, original)
 		s.tree.importDirectory(node)
 		return nil
 	}
-	if file.File != nil && node.base != nil {
-		wait := s.storage.fillSlot(node.slot, func(ctx context.Context, write func([]byte, uint64) error) error {
+	if file.File != nil && node.Base != nil {
+		wait := s.storage.fillSlot(node.Slot, func(ctx context.Context, write func([]byte, uint64) error) error {
 			return errors.Join(copyHostFile(ctx, file.File, input.Size, write))
 		})
 		if err := wait(); err != nil {
 			return err
 		}
 	}
-	if node.base != nil {
+	if node.Base != nil {
 		s.tree.applyStatus(node, truePath, original)
 		s.tree.setHardLinkKey(node, input.HardLinkKey)
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.UnseenLinks = input.UnseenLinks })
@@ -159,13 +159,13 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *inode, change *jo
 	if change.IsAppended {
 		// The next transfer takes back what the earlier one appended.
 		node.beginAppends()
-		node.version++
+		node.Version++
 	}
 	return nil
 }
 
 func hasVersion(status *livebase.Status, version *jobfspb.Entry) bool {
-	return status != nil && computeVersionFingerprint(describeBaseStatus(status)) == computeVersionFingerprint(version)
+	return status != nil && ComputeVersionFingerprint(describeBaseStatus(status)) == ComputeVersionFingerprint(version)
 }
 
 // hasInputContents reports whether the file with status begins with the input of change, unless an output has replaced it.

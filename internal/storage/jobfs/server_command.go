@@ -14,7 +14,7 @@ type pendingCommand struct {
 }
 
 // sendCommand makes c wait for command. If c is deferred, it is then executed again, and otherwise answered.
-func sendCommand(c *call, mount *attachment, node *inode, command *jobfspb.MountCommand) {
+func sendCommand(c *call, mount *attachment, node *Inode, command *jobfspb.MountCommand) {
 	c.commandCount++
 	mount.lastCommandID++
 	command.Mount, command.Inode, command.Id = mount.id, node.number, mount.lastCommandID
@@ -81,8 +81,8 @@ func (c *call) deferForCommands() error {
 
 // announceRename tells the other mounts the new path of node, if it is a directory. Each kernel resolves ".."
 // and getcwd from its own cache. A restoring mount catches up when it is activated.
-func (s *Server) announceRename(c *call, node *inode) {
-	if node.children == nil {
+func (s *Server) announceRename(c *call, node *Inode) {
+	if node.Children == nil {
 		return
 	}
 	for session := range s.sessions {
@@ -106,6 +106,6 @@ func announceMissedRenames(c *call) {
 	clear(c.mount.renamedDirectories)
 }
 
-func sendNewPath(c *call, mount *attachment, node *inode) {
+func sendNewPath(c *call, mount *attachment, node *Inode) {
 	sendCommand(c, mount, node, &jobfspb.MountCommand{Action: &jobfspb.MountCommand_NewPath{NewPath: []byte(node.getPath())}})
 }

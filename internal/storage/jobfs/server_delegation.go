@@ -9,13 +9,12 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
 
 const (
-	// delegatedInodeCount is the number of files that a client may create after each delegation.
-	delegatedInodeCount = 1024
 	// maxDelegatedEntryCount and maxDelegatedListingBytes bound the directories that are delegated.
-	maxDelegatedEntryCount   = maxLeaseCacheSize / 2
+	maxDelegatedEntryCount   = wire.MaxLeaseCacheSize / 2
 	maxDelegatedListingBytes = 512 << 10
 	// listedEntriesPerCreation is how many entries of a listing each earlier creation pays for.
 	listedEntriesPerCreation = 64
@@ -33,9 +32,9 @@ func (sharing *sharingState) countCreation(creator *session) {
 // itself. The caller has called prepareChange. Half of the metadata budget is kept for such files. The client of
 // a live directory checks each name on its own host first.
 func (s *Server) delegateDirectory(c *call) {
-	sharing, children := c.node.getSharing(), c.node.children
+	sharing, children := c.node.getSharing(), c.node.Children
 	sharing.countCreation(c.session)
-	entryCount := len(children.byName)
+	entryCount := len(children.ByName)
 	if sharing.creationCount < 2+entryCount/listedEntriesPerCreation || entryCount > maxDelegatedEntryCount || s.tree.followers[c.node.number] != nil ||
 		s.tree.metadataBytes > dirformat.MaxMetadataBytes/2 || time.Now().Before(sharing.contendedUntil) {
 		return
@@ -43,29 +42,29 @@ func (s *Server) delegateDirectory(c *call) {
 	sharing.creationCount = 0
 	var entries []*jobfspb.DirectoryEntry
 	var byteCount int
-	for name, entry := range children.byName {
+	for name, entry := range children.ByName {
 		if byteCount += fusedev.GetDirentSize(len(name)); byteCount > maxDelegatedListingBytes {
 			return
 		}
-		entries = append(entries, &jobfspb.DirectoryEntry{Name: []byte(name), Inode: entry.child.number})
+		entries = append(entries, &jobfspb.DirectoryEntry{Name: []byte(name), Inode: entry.Child.number})
 	}
 	if state := s.grantLease(c, c.node, jobfspb.Lease_LEASE_EXCLUSIVE); state.Lease == jobfspb.Lease_LEASE_EXCLUSIVE {
 		c.response.Directory, c.response.Entries, c.response.FirstDelegatedInode = state, entries, s.tree.lastInode+1
-		s.tree.lastInode += delegatedInodeCount
+		s.tree.lastInode += wire.DelegatedInodeCount
 	}
 }
 
 // applyDelegatedCreation adds a file that the client has already created and opened.
 func (s *Server) applyDelegatedCreation(c *call, create *jobfspb.Create) error {
 	parent := c.node
-	if parent != nil && parent.children != nil {
-		if arrival := parent.children.byName[string(create.Name)]; arrival != nil && arrival.isBase { // It followed the client's check.
+	if parent != nil && parent.Children != nil {
+		if arrival := parent.Children.ByName[string(create.Name)]; arrival != nil && arrival.isBase { // It followed the client's check.
 			s.dropBaseLink(arrival)
 		}
 	}
-	if parent == nil || parent.children == nil || parent.getSharing().leases[c.session].kind != jobfspb.Lease_LEASE_EXCLUSIVE ||
-		!dirformat.IsValidName(create.Name) || parent.children.byName[string(create.Name)] != nil || create.Mode&unix.S_IFMT != unix.S_IFREG ||
-		create.Inode <= rootInode || create.Inode > s.tree.lastInode || s.tree.inodes[create.Inode] != nil {
+	if parent == nil || parent.Children == nil || parent.getSharing().leases[c.session].kind != jobfspb.Lease_LEASE_EXCLUSIVE ||
+		!dirformat.IsValidName(create.Name) || parent.Children.ByName[string(create.Name)] != nil || create.Mode&unix.S_IFMT != unix.S_IFREG ||
+		create.Inode <= dirformat.RootInode || create.Inode > s.tree.lastInode || s.tree.Inodes[create.Inode] != nil {
 		return fmt.Errorf("rank %d created %q as inode %d without a delegation that permits it", c.mount.rank, create.Name, create.Inode)
 	}
 	parent.sharing.countCreation(c.session)
@@ -80,7 +79,7 @@ func (s *Server) applyDelegatedCreation(c *call, create *jobfspb.Create) error {
 }
 
 // endDelegation follows the arrival of an entry in a live directory, which a client's complete listing lacks.
-func endDelegation(directory *inode) {
+func endDelegation(directory *Inode) {
 	for holder, lease := range directory.getSharing().leases {
 		if lease.kind == jobfspb.Lease_LEASE_EXCLUSIVE {
 			holder.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: directory.number}}, nil)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/extentmap"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
@@ -29,11 +30,11 @@ func (s *Server) serveRead(c *call, request *jobfspb.Range) {
 	}
 	var data *wire.Buffer
 	storedExtents, err := s.locateRead(c, request)
-	if len(storedExtents) == 0 && err == nil && c.node.base != nil && !c.node.isRunningProgram() {
+	if len(storedExtents) == 0 && err == nil && c.node.Base != nil && !c.node.isRunningProgram() {
 		data, err = s.readBaseFile(c, request)
 	} else if len(storedExtents) > 0 {
-		sharedExtents := slices.DeleteFunc(c.node.extents.clip(storedExtents.getBounds()), func(part extent) bool { return !isSharedInput(part.owner) })
-		finishRead := s.storage.beginRead(c.node.slot, storedExtents, sharedExtents)
+		sharedExtents := slices.DeleteFunc(c.node.Extents.Clip(storedExtents.GetBounds()), func(part extentmap.Extent) bool { return !isSharedInput(part.Owner) })
+		finishRead := s.storage.beginRead(c.node.Slot, storedExtents, sharedExtents)
 		s.mu.Unlock()
 		data, err = finishRead()
 		s.mu.Lock()
@@ -42,13 +43,13 @@ func (s *Server) serveRead(c *call, request *jobfspb.Range) {
 }
 
 // locateRead tells the client which parts of a read are in volumes, and returns the other parts.
-func (s *Server) locateRead(c *call, request *jobfspb.Range) (extentMap, error) {
+func (s *Server) locateRead(c *call, request *jobfspb.Range) (extentmap.Map, error) {
 	node := c.node
 	switch {
-	case s.tree.inodes[node.number] == nil:
-		return nil, guestError(unix.ESTALE)
-	case !dirformat.IsRegular(node.mode) || request.Length > wire.MaxPayloadSize:
-		return nil, guestError(unix.EINVAL)
+	case s.tree.Inodes[node.number] == nil:
+		return nil, wire.GuestError(unix.ESTALE)
+	case !dirformat.IsRegular(node.Mode) || request.Length > wire.MaxPayloadSize:
+		return nil, wire.GuestError(unix.EINVAL)
 	}
 	if err := prepareRead(c, node); err != nil {
 		return nil, err
@@ -60,37 +61,23 @@ func (s *Server) locateRead(c *call, request *jobfspb.Range) (extentMap, error) 
 	}
 	// The response carries no lease, because a recall could overtake it while the image is read.
 	c.response.Inode = &jobfspb.InodeState{Attributes: node.getAttributes()}
-	if node.base != nil && !node.isRunningProgram() {
+	if node.Base != nil && !node.isRunningProgram() {
 		return nil, s.holdBaseFile(c, node)
 	}
-	start, end := clipRead(request.Offset, uint64(request.Length), node.size)
-	inVolumes := slices.DeleteFunc(node.extents.clip(start, end), func(part extent) bool { return isSharedInput(part.owner) })
+	start, end := wire.ClipRead(request.Offset, uint64(request.Length), node.size)
+	inVolumes := slices.DeleteFunc(node.Extents.Clip(start, end), func(part extentmap.Extent) bool { return isSharedInput(part.Owner) })
 	if len(inVolumes) > 0 {
-		c.response.Extents = inVolumes.encode()
+		c.response.Extents = inVolumes.Encode()
 		c.response.VolumeAddresses = node.listVolumeAddresses(c.response.Extents.Objects)
 	}
-	return inVolumes.listGaps(start, end), nil
-}
-
-// clipRead returns the part of a read that lies within a file of the given size.
-func clipRead(offset, length, size uint64) (start, end uint64) {
-	return offset, offset + min(length, size-min(size, offset))
-}
-
-// getWriteOffset returns where a write of length bytes begins in a file of the given size.
-func getWriteOffset(requestedOffset uint64, isAppend bool, length int, size uint64) (offset uint64, isWithinLimit bool) {
-	offset = requestedOffset
-	if isAppend {
-		offset = size
-	}
-	return offset, offset <= dirformat.MaxFileSize-uint64(length)
+	return inVolumes.ListGaps(start, end), nil
 }
 
 // writeFile stores a write that no lease could cover.
 func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 	node, data := c.node, c.payload.Bytes()
-	if !dirformat.IsRegular(node.mode) {
-		return guestError(unix.EINVAL)
+	if !dirformat.IsRegular(node.Mode) {
+		return wire.GuestError(unix.EINVAL)
 	}
 	if err := s.copyFromBase(c, node); err != nil {
 		return err
@@ -103,14 +90,14 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 	if err := prepareChange(c, node); err != nil {
 		return err
 	}
-	offset, isWithinLimit := getWriteOffset(write.Offset, write.Append, len(data), node.size)
+	offset, isWithinLimit := wire.GetWriteOffset(write.Offset, write.Append, len(data), node.size)
 	if !isWithinLimit {
-		return guestError(unix.EFBIG)
+		return wire.GuestError(unix.EFBIG)
 	}
-	parts := extentMap{{start: offset, end: offset + uint64(len(data))}}
+	parts := extentmap.Map{{Start: offset, End: offset + uint64(len(data))}}
 	if write.IsWriteback {
 		var err error
-		if parts, err = checkWriteback(c, offset, parts[0].end); errors.Is(err, ErrMappingConflict) {
+		if parts, err = checkWriteback(c, offset, parts[0].End); errors.Is(err, ErrMappingConflict) {
 			return s.rejectWriteback(c, err)
 		} else if err != nil {
 			return err
@@ -120,14 +107,14 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 		node.beginAppends()
 	}
 	for _, part := range parts {
-		node.size = max(node.size, part.end)
-		s.markContentsChanged(c, node, part.start, part.end, write.Time)
-		s.assignExtents(node, extentMap{{start: part.start, end: part.end}}, nil)
-		if part.end-part.start == uint64(len(data)) {
-			s.storage.writeAt(node.slot, c.payload, offset)
+		node.size = max(node.size, part.End)
+		s.markContentsChanged(c, node, part.Start, part.End, write.Time)
+		s.assignExtents(node, extentmap.Map{{Start: part.Start, End: part.End}}, nil)
+		if part.End-part.Start == uint64(len(data)) {
+			s.storage.writeAt(node.Slot, c.payload, offset)
 			c.payload = nil
 		} else {
-			s.storage.writeAt(node.slot, wire.Append(nil, data[part.start-offset:part.end-offset]), part.start)
+			s.storage.writeAt(node.Slot, wire.Append(nil, data[part.Start-offset:part.End-offset]), part.Start)
 		}
 	}
 	c.response.Inode, c.response.WriteOffset = s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE), offset
@@ -154,7 +141,7 @@ func lockAppends(c *call) error {
 	return nil
 }
 
-func (s *Server) unlockAppends(mount *attachment, node *inode) {
+func (s *Server) unlockAppends(mount *attachment, node *Inode) {
 	if sharing := node.getSharing(); sharing.appender == mount {
 		sharing.appender = nil
 		s.resumeCalls(&sharing.appendWaiters)
@@ -162,20 +149,20 @@ func (s *Server) unlockAppends(mount *attachment, node *inode) {
 }
 
 // markContentsChanged does the accounting for a change of [start, end) by c. node has its new size.
-func (s *Server) markContentsChanged(c *call, node *inode, start, end uint64, now int64) {
-	node.version++
+func (s *Server) markContentsChanged(c *call, node *Inode, start, end uint64, now int64) {
+	node.Version++
 	node.markModified(now)
 	node.endAppends(start, false)
 	s.recordContentChange(c, node, start)
 	invalidateChangedMappings(c, node, start, end)
 }
 
-func (s *Server) resizeFile(c *call, node *inode, size uint64) error {
+func (s *Server) resizeFile(c *call, node *Inode, size uint64) error {
 	switch {
-	case !dirformat.IsRegular(node.mode):
-		return guestError(unix.EINVAL)
+	case !dirformat.IsRegular(node.Mode):
+		return wire.GuestError(unix.EINVAL)
 	case size > dirformat.MaxFileSize:
-		return guestError(unix.EFBIG)
+		return wire.GuestError(unix.EFBIG)
 	}
 	if size == 0 {
 		s.truncateBaseFile(node)
@@ -187,10 +174,10 @@ func (s *Server) resizeFile(c *call, node *inode, size uint64) error {
 	return nil
 }
 
-func (s *Server) setFileSize(node *inode, size uint64) {
+func (s *Server) setFileSize(node *Inode, size uint64) {
 	if size < node.size {
-		s.assignExtents(node, extentMap{{start: size, end: node.size}}, nil)
-		s.storage.truncate(node.slot, size)
+		s.assignExtents(node, extentmap.Map{{Start: size, End: node.size}}, nil)
+		s.storage.truncate(node.Slot, size)
 	}
 	node.size = size
 }
@@ -209,11 +196,11 @@ func (s *Server) allocateFile(c *call, size uint64) error {
 
 func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	node := c.node
-	if !isPermitted(node.mode, change.RequiredAccess, c.mount.isSuperuser) {
-		return guestError(unix.EACCES)
+	if !dirformat.IsPermitted(node.Mode, change.RequiredAccess, c.mount.isSuperuser) {
+		return wire.GuestError(unix.EACCES)
 	}
-	if node.mode&dirformat.ModeRestrictions != 0 || change.IsForeignGroup && (node.groupID == nil || *node.groupID != change.GetGroupId()) {
-		return guestError(unix.EPERM)
+	if node.Mode&dirformat.ModeRestrictions != 0 || change.IsForeignGroup && (node.groupID == nil || *node.groupID != change.GetGroupId()) {
+		return wire.GuestError(unix.EPERM)
 	}
 	if change.Size == nil || *change.Size > 0 {
 		if err := s.copyFromBase(c, node); err != nil {
@@ -231,13 +218,13 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 		}
 	}
 	if change.Mode != nil {
-		node.mode = node.mode&unix.S_IFMT | *change.Mode&^unix.S_IFMT
+		node.Mode = node.Mode&unix.S_IFMT | *change.Mode&^unix.S_IFMT
 	}
 	if change.GroupId != nil {
 		node.groupID = change.GroupId
 	}
-	if node.children != nil && (change.Mode != nil || change.GroupId != nil) {
-		node.version++
+	if node.Children != nil && (change.Mode != nil || change.GroupId != nil) {
+		node.Version++
 	}
 	if change.AccessTime != nil {
 		node.accessTime = *change.AccessTime

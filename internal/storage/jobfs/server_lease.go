@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/storage/jobfs/extentmap"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
@@ -15,7 +16,7 @@ const contentionPeriod = 200 * time.Millisecond
 type sharingState struct {
 	leases map[*session]heldLease
 	// leasedRanges assigns ranges to the numbers of the sessions that may write them.
-	leasedRanges extentMap
+	leasedRanges extentmap.Map
 	// leaseWaiters are executed again when no recall is outstanding.
 	leaseWaiters   []*call
 	recallCount    int
@@ -60,7 +61,7 @@ func (l heldLease) permitsWrites() bool {
 	return l.kind == jobfspb.Lease_LEASE_EXCLUSIVE || l.hasRanges
 }
 
-func (n *inode) getSharing() *sharingState {
+func (n *Inode) getSharing() *sharingState {
 	if n.sharing == nil {
 		n.sharing = &sharingState{leases: map[*session]heldLease{}, opens: map[*attachment]*openState{}}
 	}
@@ -68,7 +69,7 @@ func (n *inode) getSharing() *sharingState {
 }
 
 // recallLeases recalls the leases on node for which isConflicting is true, and reports whether there are any.
-func recallLeases(node *inode, isConflicting func(*session, heldLease) bool) (mustWait bool) {
+func recallLeases(node *Inode, isConflicting func(*session, heldLease) bool) (mustWait bool) {
 	sharing := node.getSharing()
 	for holder, lease := range sharing.leases {
 		if !isConflicting(holder, lease) {
@@ -86,7 +87,7 @@ func recallLeases(node *inode, isConflicting func(*session, heldLease) bool) (mu
 }
 
 // prepareRead defers c while another client may have unreported writes to node.
-func prepareRead(c *call, node *inode) error {
+func prepareRead(c *call, node *Inode) error {
 	if recallLeases(node, func(holder *session, lease heldLease) bool { return holder != c.session && lease.permitsWrites() }) {
 		node.sharing.leaseWaiters = append(node.sharing.leaseWaiters, c)
 		return errDeferred
@@ -96,8 +97,8 @@ func prepareRead(c *call, node *inode) error {
 
 // prepareChange defers c while another client caches one of nodes, which may contain nil. Otherwise
 // it invalidates the requester's own cache; that recall precedes the response, so nothing waits for it.
-func prepareChange(c *call, nodes ...*inode) error {
-	var awaited *inode
+func prepareChange(c *call, nodes ...*Inode) error {
+	var awaited *Inode
 	for _, node := range nodes {
 		if node != nil && recallLeases(node, func(holder *session, _ heldLease) bool { return holder != c.session }) {
 			awaited = node
@@ -118,13 +119,13 @@ func prepareChange(c *call, nodes ...*inode) error {
 }
 
 // endLease records that session has dropped its lease on node.
-func (s *Server) endLease(session *session, node *inode) {
+func (s *Server) endLease(session *session, node *Inode) {
 	sharing := node.getSharing()
 	lease := sharing.leases[session]
 	delete(sharing.leases, session)
 	delete(session.leasedInodes, node)
 	if lease.hasRanges {
-		sharing.leasedRanges = slices.DeleteFunc(sharing.leasedRanges, func(leased extent) bool { return leased.owner == session.number })
+		sharing.leasedRanges = slices.DeleteFunc(sharing.leasedRanges, func(leased extentmap.Extent) bool { return leased.Owner == session.number })
 	}
 	if !lease.isRecalled {
 		return
@@ -149,7 +150,7 @@ func (s *Server) endLease(session *session, node *inode) {
 //
 // A restoring mount gets no lease, so that the job does not depend on the destination of a
 // migration before it commits.
-func (s *Server) grantLease(c *call, node *inode, kind jobfspb.Lease) *jobfspb.InodeState {
+func (s *Server) grantLease(c *call, node *Inode, kind jobfspb.Lease) *jobfspb.InodeState {
 	state := &jobfspb.InodeState{Attributes: node.getAttributes()}
 	sharing := node.getSharing()
 	state.Attributes.IsPublished = node.isPublishedVersion()
@@ -170,7 +171,7 @@ func (s *Server) grantLease(c *call, node *inode, kind jobfspb.Lease) *jobfspb.I
 }
 
 // describeInode answers c with the state of node.
-func (s *Server) describeInode(c *call, node *inode) error {
+func (s *Server) describeInode(c *call, node *Inode) error {
 	if err := prepareRead(c, node); err != nil {
 		return err
 	}

@@ -8,7 +8,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
 
 // Above these limits a lock request fails with ENOLCK.
@@ -112,7 +114,7 @@ func applyLock(locks []heldLock, requested heldLock) []heldLock {
 }
 
 // storeLocks replaces the locks of node, and retries the requests that wait for them.
-func (s *Server) storeLocks(node *inode, locks []heldLock) {
+func (s *Server) storeLocks(node *Inode, locks []heldLock) {
 	sharing := node.getSharing()
 	s.lockCount += len(locks) - len(sharing.locks)
 	sharing.locks = locks
@@ -123,7 +125,7 @@ func (s *Server) storeLocks(node *inode, locks []heldLock) {
 	s.resumeCalls(&sharing.lockWaiters)
 }
 
-func (s *Server) removeLocks(node *inode, isRemoved func(heldLock) bool) {
+func (s *Server) removeLocks(node *Inode, isRemoved func(heldLock) bool) {
 	if locks := node.getSharing().locks; slices.ContainsFunc(locks, isRemoved) {
 		s.storeLocks(node, slices.DeleteFunc(slices.Clone(locks), isRemoved))
 	}
@@ -135,7 +137,7 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 	if !hasConflict {
 		locks := applyLock(sharing.locks, requested)
 		if len(locks) > len(sharing.locks) && s.lockCount >= maxLockCount {
-			return guestError(unix.ENOLCK)
+			return wire.GuestError(unix.ENOLCK)
 		}
 		s.storeLocks(c.node, locks)
 		return nil
@@ -149,11 +151,11 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 	}
 	switch {
 	case !request.Wait:
-		return cmp.Or(probeHolders(c, requested), error(guestError(unix.EAGAIN)))
+		return cmp.Or(probeHolders(c, requested), error(wire.GuestError(unix.EAGAIN)))
 	case request.DetectsDeadlock && isDeadlock(requested, conflict):
-		return guestError(unix.EDEADLK)
+		return wire.GuestError(unix.EDEADLK)
 	case len(sharing.lockWaiters) >= maxLockWaiterCount:
-		return guestError(unix.ENOLCK)
+		return wire.GuestError(unix.ENOLCK)
 	}
 	sharing.lockWaiters = append(sharing.lockWaiters, c)
 	if _, isListed := c.mount.lockWaits[c]; request.DetectsDeadlock && !isListed {
@@ -241,7 +243,7 @@ func (s *Server) cancelLockWait(c *call, requestID uint64) {
 		return waiter.session == c.session && waiter.request.Id == requestID
 	})
 	if index >= 0 {
-		s.completeLocked(sharing.lockWaiters[index], guestError(unix.EINTR), nil)
+		s.completeLocked(sharing.lockWaiters[index], wire.GuestError(unix.EINTR), nil)
 		sharing.lockWaiters = slices.Delete(sharing.lockWaiters, index, index+1)
 	}
 }
@@ -268,9 +270,9 @@ func (s *Server) encodeLocks() []*jobfspb.HeldLock {
 
 func (s *Server) restoreLocks(saved []*jobfspb.HeldLock) error {
 	for _, held := range saved {
-		node := s.tree.inodes[held.Inode]
+		node := s.tree.Inodes[held.Inode]
 		if node == nil {
-			return fmt.Errorf("load job directory: %w: rank %d has a lock on missing inode %d", ErrInvalidImage, held.Rank, held.Inode)
+			return fmt.Errorf("load job directory: %w: rank %d has a lock on missing inode %d", dirformat.ErrInvalidImage, held.Rank, held.Inode)
 		}
 		lock := newHeldLock(held.Lock, held.Rank)
 		lock.owner = held.Owner

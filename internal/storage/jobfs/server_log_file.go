@@ -15,14 +15,14 @@ import (
 func (s *Server) FindLogFile(jobPath string) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	node := s.tree.inodes[rootInode]
+	node := s.tree.Inodes[dirformat.RootInode]
 	for name := range strings.SplitSeq(jobPath, "/") {
-		if node.children == nil || node.children.byName[name] == nil {
+		if node.Children == nil || node.Children.ByName[name] == nil {
 			return 0
 		}
-		node = node.children.byName[name].child
+		node = node.Children.ByName[name].Child
 	}
-	if !dirformat.IsRegular(node.mode) {
+	if !dirformat.IsRegular(node.Mode) {
 		return 0
 	}
 	return node.number
@@ -32,7 +32,7 @@ func (s *Server) FindLogFile(jobPath string) uint64 {
 func (s *Server) OpenLogFile(inodeNumber uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if node := s.tree.inodes[inodeNumber]; node != nil {
+	if node := s.tree.Inodes[inodeNumber]; node != nil {
 		node.getSharing().isLogFile = true
 	}
 }
@@ -43,14 +43,14 @@ func (s *Server) AppendToLogFile(inodeNumber uint64, data []byte) {
 	s.storage.waitForCapacity()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	node := s.tree.inodes[inodeNumber]
+	node := s.tree.Inodes[inodeNumber]
 	if node == nil || s.failure != nil {
 		return
 	}
-	offset, isWithinLimit := getWriteOffset(0, true, len(data), node.size)
+	offset, isWithinLimit := wire.GetWriteOffset(0, true, len(data), node.size)
 	if !isWithinLimit {
 		return
 	}
 	node.size, node.modificationTime, node.record = offset+uint64(len(data)), time.Now().UnixNano(), nil
-	s.storage.writeAt(node.slot, wire.Append(nil, data), offset)
+	s.storage.writeAt(node.Slot, wire.Append(nil, data), offset)
 }

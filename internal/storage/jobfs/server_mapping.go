@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/extentmap"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
 
 // A kernel caches file contents only for memory mappings, and for sendfile and related calls. While a mount
@@ -76,7 +78,7 @@ func (sharing *sharingState) findMappings() (hasMapping, hasWritableMapping bool
 
 // invalidateChangedMappings delays the response to c, which has changed [start, end) of node, until no mount caches
 // the old contents or size. The job must not depend on a restoring mount, which catches up when it is activated.
-func invalidateChangedMappings(c *call, node *inode, start, end uint64) {
+func invalidateChangedMappings(c *call, node *Inode, start, end uint64) {
 	// The requester's kernel drops its pages before a write, but a page fault can load them again during it.
 	write := c.request.GetWrite()
 	includesRequester := write != nil && !write.IsWriteback
@@ -127,7 +129,7 @@ func invalidateOutdatedMappings(c *call) {
 // checkWriteback returns the parts of [start, end), pages of a shared mapping, that c stores. The pages may
 // precede a change whose invalidation is in progress. The rank's own write then takes precedence, as it has
 // not returned. Another rank's change is a conflict, and so is its mapping, which did not show the pages.
-func checkWriteback(c *call, start, end uint64) (extentMap, error) {
+func checkWriteback(c *call, start, end uint64) (extentmap.Map, error) {
 	writer, node := c.mount, c.node
 	newMissedStoreError := func(reader *attachment) error {
 		return fmt.Errorf("%w: rank %d wrote %q through a mapping while rank %d had the file mapped",
@@ -141,7 +143,7 @@ func checkWriteback(c *call, start, end uint64) (extentMap, error) {
 			return nil, newMissedStoreError(mount)
 		}
 	}
-	var overwritten extentMap
+	var overwritten extentmap.Map
 	for _, pending := range writer.commands {
 		changed, changer := pending.command.GetInvalidate(), pending.waiter.mount
 		if pending.command.Inode == node.number && pending.waiter.request.GetRegisterMapping().GetHasEnded() && changer.rank != writer.rank {
@@ -154,10 +156,10 @@ func checkWriteback(c *call, start, end uint64) (extentMap, error) {
 			return nil, fmt.Errorf("%w: rank %d wrote %q through a mapping while rank %d changed the same page",
 				ErrMappingConflict, writer.rank, node.getPath(), changer.rank)
 		}
-		overwritten.assign(extent{changed.Offset, changed.Offset + changed.Length, 1})
+		overwritten.Assign(extentmap.Extent{Start: changed.Offset, End: changed.Offset + changed.Length, Owner: 1})
 	}
 	// The kernel does not learn at once that another rank has shortened the file.
-	return overwritten.listGaps(clipRead(start, end-start, node.size)), nil
+	return overwritten.ListGaps(wire.ClipRead(start, end-start, node.size)), nil
 }
 
 // rejectWriteback fails the job. c stays unanswered until its rank is killed, so that the rank does not run

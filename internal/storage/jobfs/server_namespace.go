@@ -9,29 +9,30 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
 
 // maxLinkCount bounds the hard links of one file, as in ext4.
 const maxLinkCount = 65000
 
 // findEntry returns the entry called name in parent, or nil, after it checks requiredAccess to parent.
-func (s *Server) findEntry(c *call, parent *inode, name []byte, requiredAccess uint32) (*link, error) {
+func (s *Server) findEntry(c *call, parent *Inode, name []byte, requiredAccess uint32) (*Link, error) {
 	switch {
 	case parent == nil || parent.isUnlinked():
-		return nil, guestError(unix.ENOENT)
-	case parent.children == nil:
-		return nil, guestError(unix.ENOTDIR)
+		return nil, wire.GuestError(unix.ENOENT)
+	case parent.Children == nil:
+		return nil, wire.GuestError(unix.ENOTDIR)
 	case isRootsDirectory(parent, string(name)):
 		// The mounts of the other roots do not depend on the working directory's mode.
 		if c.request.GetLookup() == nil {
-			return nil, guestError(unix.EPERM)
+			return nil, wire.GuestError(unix.EPERM)
 		}
-	case !isPermitted(parent.mode, requiredAccess, c.mount.isSuperuser):
-		return nil, guestError(unix.EACCES)
+	case !dirformat.IsPermitted(parent.Mode, requiredAccess, c.mount.isSuperuser):
+		return nil, wire.GuestError(unix.EACCES)
 	case len(name) > dirformat.MaxNameLength:
-		return nil, guestError(unix.ENAMETOOLONG)
+		return nil, wire.GuestError(unix.ENAMETOOLONG)
 	case !dirformat.IsValidName(name):
-		return nil, guestError(unix.EINVAL)
+		return nil, wire.GuestError(unix.EINVAL)
 	}
 	if err := prepareRead(c, parent); err != nil {
 		return nil, err
@@ -39,32 +40,32 @@ func (s *Server) findEntry(c *call, parent *inode, name []byte, requiredAccess u
 	if err := s.updateBaseEntry(c, parent, string(name)); err != nil {
 		return nil, err
 	}
-	return parent.children.byName[string(name)], nil
+	return parent.Children.ByName[string(name)], nil
 }
 
 // checkNewEntry checks that an entry called name may be added to parent.
-func (s *Server) checkNewEntry(c *call, parent *inode, name []byte) error {
-	_, isReserved := parseReopenPath(string(name))
+func (s *Server) checkNewEntry(c *call, parent *Inode, name []byte) error {
+	_, isReserved := dirformat.ParseReopenPath(string(name))
 	switch {
-	case !isPermitted(parent.mode, unix.W_OK, c.mount.isSuperuser):
-		return guestError(unix.EACCES)
-	case isReserved && parent.number == rootInode:
-		return guestError(unix.EPERM)
+	case !dirformat.IsPermitted(parent.Mode, unix.W_OK, c.mount.isSuperuser):
+		return wire.GuestError(unix.EACCES)
+	case isReserved && parent.number == dirformat.RootInode:
+		return wire.GuestError(unix.EPERM)
 	case !s.tree.hasCapacity():
-		return guestError(unix.ENOSPC)
+		return wire.GuestError(unix.ENOSPC)
 	}
 	return nil
 }
 
 // grantNamespaceLease lets the client cache the name that c has searched for.
 func (s *Server) grantNamespaceLease(c *call) {
-	isSearchable := isPermitted(c.node.mode, unix.X_OK, false) // By every mount of the client.
+	isSearchable := dirformat.IsPermitted(c.node.Mode, unix.X_OK, false) // By every mount of the client.
 	c.response.HasNamespaceLease = isSearchable && s.grantLease(c, &s.namespace, jobfspb.Lease_LEASE_SHARED).Lease != jobfspb.Lease_LEASE_NONE
 }
 
 // getNamespaceOf returns what a change of node's name or mode must recall besides node, or nil. node may be nil.
-func (s *Server) getNamespaceOf(node *inode) *inode {
-	if node == nil || node.children == nil {
+func (s *Server) getNamespaceOf(node *Inode) *Inode {
+	if node == nil || node.Children == nil {
 		return nil
 	}
 	return &s.namespace
@@ -76,8 +77,8 @@ func (s *Server) lookUpName(c *call, name []byte) error {
 		return err
 	}
 	if entry == nil {
-		err = guestError(unix.ENOENT)
-	} else if err := s.describeInode(c, entry.child); err != nil {
+		err = wire.GuestError(unix.ENOENT)
+	} else if err := s.describeInode(c, entry.Child); err != nil {
 		return err
 	}
 	s.grantNamespaceLease(c)
@@ -95,15 +96,15 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	}
 	s.grantNamespaceLease(c)
 	if existing != nil {
-		return s.openExistingEntry(c, existing.child, create)
+		return s.openExistingEntry(c, existing.Child, create)
 	}
 	switch create.Mode & unix.S_IFMT {
 	case unix.S_IFREG, unix.S_IFDIR, unix.S_IFLNK, unix.S_IFIFO, unix.S_IFSOCK:
 	default:
-		return guestError(unix.EPERM)
+		return wire.GuestError(unix.EPERM)
 	}
 	if len(create.SymlinkTarget) > dirformat.MaxPathLength {
-		return guestError(unix.ENAMETOOLONG)
+		return wire.GuestError(unix.ENAMETOOLONG)
 	}
 	if err := s.checkNewEntry(c, c.node, create.Name); err != nil {
 		return err
@@ -117,7 +118,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	s.tree.beginEntryChange(c.node, string(create.Name))
 	s.tree.attachBase(s.tree.addLink(c.node, string(create.Name), node, now))
 	s.updateFollowers(c.node, create.Name, now)
-	if !dirformat.IsRegular(node.mode) {
+	if !dirformat.IsRegular(node.Mode) {
 		s.recordNewName(c.node, create.Name)
 	} else {
 		s.markContentsChanged(c, node, 0, 0, now)
@@ -131,40 +132,40 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 }
 
 // recordLiveCreation follows the creation and opening of node, and notes whether it may be a lock or a shared log.
-func recordLiveCreation(parent, node *inode, create *jobfspb.Create) {
-	if parent.base != nil && !create.AllowExisting {
+func recordLiveCreation(parent, node *Inode, create *jobfspb.Create) {
+	if parent.Base != nil && !create.AllowExisting {
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
 	}
-	if parent.base != nil && create.IsForAppends && parent.children.whiteouts[string(create.Name)] == nil {
+	if parent.Base != nil && create.IsForAppends && parent.Children.Whiteouts[string(create.Name)] == nil {
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = new(uint64(0)) })
 	}
 }
 
 // openExistingEntry handles a name that another rank created after this rank's lookup.
-func (s *Server) openExistingEntry(c *call, node *inode, create *jobfspb.Create) error {
+func (s *Server) openExistingEntry(c *call, node *Inode, create *jobfspb.Create) error {
 	switch {
 	case !create.AllowExisting || create.Open == nil:
-		return guestError(unix.EEXIST)
-	case !dirformat.IsRegular(node.mode):
-		return guestError(unix.ESTALE) // The kernel resolves the path again.
+		return wire.GuestError(unix.EEXIST)
+	case !dirformat.IsRegular(node.Mode):
+		return wire.GuestError(unix.ESTALE) // The kernel resolves the path again.
 	}
 	return s.openInode(c, node, create.Open)
 }
 
 func (s *Server) createHardLink(c *call, create *jobfspb.CreateLink) error {
 	existing, err := s.findEntry(c, c.node, create.Name, unix.X_OK)
-	target := s.tree.inodes[create.Target]
+	target := s.tree.Inodes[create.Target]
 	switch {
 	case err != nil:
 		return err
 	case existing != nil:
-		return guestError(unix.EEXIST)
+		return wire.GuestError(unix.EEXIST)
 	case target == nil || target.isUnlinked():
-		return guestError(unix.ENOENT)
-	case target.children != nil:
-		return guestError(unix.EPERM)
-	case len(target.links) >= maxLinkCount:
-		return guestError(unix.EMLINK)
+		return wire.GuestError(unix.ENOENT)
+	case target.Children != nil:
+		return wire.GuestError(unix.EPERM)
+	case len(target.Links) >= maxLinkCount:
+		return wire.GuestError(unix.EMLINK)
 	}
 	if err := s.checkNewEntry(c, c.node, create.Name); err != nil {
 		return err
@@ -183,19 +184,19 @@ func (s *Server) createHardLink(c *call, create *jobfspb.CreateLink) error {
 }
 
 // checkRemoval checks that node may be removed by an operation on a directory or on another type.
-func (s *Server) checkRemoval(c *call, node *inode, expectsDirectory bool) error {
-	if expectsDirectory && node.children != nil {
+func (s *Server) checkRemoval(c *call, node *Inode, expectsDirectory bool) error {
+	if expectsDirectory && node.Children != nil {
 		if err := s.updateBaseListing(c, node); err != nil {
 			return err
 		}
 	}
 	switch {
-	case expectsDirectory && node.children == nil:
-		return guestError(unix.ENOTDIR)
-	case !expectsDirectory && node.children != nil:
-		return guestError(unix.EISDIR)
-	case expectsDirectory && len(node.children.byName) > 0:
-		return guestError(unix.ENOTEMPTY)
+	case expectsDirectory && node.Children == nil:
+		return wire.GuestError(unix.ENOTDIR)
+	case !expectsDirectory && node.Children != nil:
+		return wire.GuestError(unix.EISDIR)
+	case expectsDirectory && len(node.Children.ByName) > 0:
+		return wire.GuestError(unix.ENOTEMPTY)
 	}
 	return nil
 }
@@ -206,16 +207,16 @@ func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
 		return err
 	}
 	if entry == nil {
-		return guestError(unix.ENOENT)
+		return wire.GuestError(unix.ENOENT)
 	}
-	node := entry.child
+	node := entry.Child
 	if err := s.checkRemoval(c, node, remove.IsDirectory); err != nil {
 		return err
 	}
 	if err := prepareChange(c, c.node, node, s.getNamespaceOf(node)); err != nil {
 		return err
 	}
-	s.tree.beginEntryChange(c.node, entry.name)
+	s.tree.beginEntryChange(c.node, entry.Name)
 	s.recordRemoval(entry)
 	s.tree.removeLink(entry, time.Now().UnixNano())
 	s.retainReplacedInode(node)
@@ -227,18 +228,18 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	if err != nil {
 		return err
 	}
-	newParent := s.tree.inodes[rename.NewDirectory]
+	newParent := s.tree.Inodes[rename.NewDirectory]
 	target, err := s.findEntry(c, newParent, rename.NewName, unix.W_OK|unix.X_OK)
 	if err != nil {
 		return err
 	}
 	if source == nil || target == nil && rename.Exchange {
-		return guestError(unix.ENOENT)
+		return wire.GuestError(unix.ENOENT)
 	}
-	moved := source.child
-	var replaced *inode
+	moved := source.Child
+	var replaced *Inode
 	if target != nil {
-		replaced = target.child
+		replaced = target.Child
 	}
 	if err := s.checkRename(c, rename, moved, newParent, replaced); err != nil || moved == replaced {
 		return err
@@ -250,10 +251,10 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	changed := s.tree.appendFollowerInodes(newParent, rename.NewName, c.node, newParent, moved, replaced, s.getNamespaceOf(moved), s.getNamespaceOf(replaced))
 	changed = s.tree.appendFollowerInodes(c.node, rename.Name, changed...)
 	// Clients cache the base of each directory.
-	if newParent.base != nil {
+	if newParent.Base != nil {
 		changed = moved.appendDirectories(changed)
 	}
-	if rename.Exchange && c.node.base != nil {
+	if rename.Exchange && c.node.Base != nil {
 		changed = replaced.appendDirectories(changed)
 	}
 	if err := prepareChange(c, changed...); err != nil {
@@ -263,7 +264,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	for _, directory := range baseDirectories {
 		s.tree.importDirectory(directory)
 	}
-	s.tree.beginEntryChange(c.node, source.name)
+	s.tree.beginEntryChange(c.node, source.Name)
 	s.tree.beginEntryChange(newParent, string(rename.NewName))
 	for _, directory := range baseDirectories {
 		s.tree.detachRenamedDirectory(directory)
@@ -284,7 +285,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 		s.tree.replaceChild(target, moved, now)
 		s.retainReplacedInode(replaced)
 	}
-	s.tree.attachBase(newParent.children.byName[string(rename.NewName)])
+	s.tree.attachBase(newParent.Children.ByName[string(rename.NewName)])
 	s.recordNewName(newParent, rename.NewName)
 	s.updateFollowers(newParent, rename.NewName, now)
 	s.updateFollowers(c.node, rename.Name, now)
@@ -292,39 +293,39 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	return nil
 }
 
-func (s *Server) checkRename(c *call, rename *jobfspb.Rename, moved, newParent, replaced *inode) error {
+func (s *Server) checkRename(c *call, rename *jobfspb.Rename, moved, newParent, replaced *Inode) error {
 	switch {
 	case replaced != nil && rename.NoReplace:
-		return guestError(unix.EEXIST)
+		return wire.GuestError(unix.EEXIST)
 	case moved.contains(newParent) || rename.Exchange && replaced.contains(c.node):
-		return guestError(unix.EINVAL)
+		return wire.GuestError(unix.EINVAL)
 	case replaced == nil:
 		return s.checkNewEntry(c, newParent, rename.NewName)
 	case rename.Exchange || moved == replaced:
 		return nil
 	}
-	return s.checkRemoval(c, replaced, moved.children != nil)
+	return s.checkRemoval(c, replaced, moved.Children != nil)
 }
 
 func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
-	if c.node.children == nil {
-		return guestError(unix.ENOTDIR)
+	if c.node.Children == nil {
+		return wire.GuestError(unix.ENOTDIR)
 	}
 	if err := prepareRead(c, c.node); err != nil {
 		return err
 	}
-	isUnlisted := c.node.base != nil && slices.Contains(s.config.UnlistedPaths, c.node.base.getPath())
+	isUnlisted := c.node.Base != nil && slices.Contains(s.config.UnlistedPaths, c.node.Base.getPath())
 	if request.Offset == 0 && !isUnlisted {
 		if err := s.updateBaseListing(c, c.node); err != nil {
 			return err
 		}
 	}
-	lastCookie, cookieLimit := c.node.children.decodeOffset(request.Offset)
+	lastCookie, cookieLimit := c.node.Children.decodeOffset(request.Offset)
 	remainingBytes := min(int(request.Length), 128<<10)
-	addEntry := func(name string, node *inode, cookie uint64) bool {
+	addEntry := func(name string, node *Inode, cookie uint64) bool {
 		remainingBytes -= fusedev.GetDirentSize(len(name))
 		if remainingBytes >= 0 {
-			c.response.Entries = append(c.response.Entries, &jobfspb.DirectoryEntry{Name: []byte(name), Inode: node.number, Mode: node.mode, Cookie: encodeDirectoryOffset(cookie, cookieLimit)})
+			c.response.Entries = append(c.response.Entries, &jobfspb.DirectoryEntry{Name: []byte(name), Inode: node.number, Mode: node.Mode, Cookie: encodeDirectoryOffset(cookie, cookieLimit)})
 		}
 		return remainingBytes >= 0
 	}
@@ -334,9 +335,9 @@ func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
 	if lastCookie < parentCookie {
 		addEntry("..", c.node.getParent(), parentCookie)
 	}
-	for entry := range c.node.children.iterateAfter(lastCookie) {
-		isOmitted := isRootsDirectory(c.node, entry.name) || isUnlisted && entry.isBase
-		if entry.cookie > cookieLimit || !isOmitted && !addEntry(entry.name, entry.child, entry.cookie) {
+	for entry := range c.node.Children.iterateAfter(lastCookie) {
+		isOmitted := isRootsDirectory(c.node, entry.Name) || isUnlisted && entry.isBase
+		if entry.cookie > cookieLimit || !isOmitted && !addEntry(entry.Name, entry.Child, entry.cookie) {
 			break
 		}
 	}
@@ -355,4 +356,13 @@ func (s *Server) serveUsage(c *call) {
 		FreeInodes:  uint64(max(0, dirformat.MaxMetadataBytes-s.tree.metadataBytes)) / (inodeCostBytes + dirformat.LinkCostBytes),
 	}
 	s.completeLocked(c, err, nil)
+}
+
+// listPathComponents returns the entries that lead from the root to directory n.
+func (n *Inode) listPathComponents() (components []*jobfspb.PathComponent) {
+	for ; len(n.Links) > 0; n = n.getParent() {
+		components = append(components, &jobfspb.PathComponent{Name: []byte(n.Links[0].Name), Attributes: n.getAttributes()})
+	}
+	slices.Reverse(components)
+	return components
 }

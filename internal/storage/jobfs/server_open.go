@@ -10,6 +10,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
 
 // replacedInodeLifetime is how long a file outlives its last name. A rank that has looked up the name
@@ -27,11 +28,11 @@ type attachment struct {
 	isBeingKilled bool
 	// hasNamedOwners is set once the restored VM has named an owner of inherited locks.
 	hasNamedOwners bool
-	openInodes     map[*inode]struct{}
+	openInodes     map[*Inode]struct{}
 	commands       map[uint64]pendingCommand // by ID
 	lastCommandID  uint64
 	// renamedDirectories were renamed while the mount was restoring.
-	renamedDirectories map[*inode]struct{}
+	renamedDirectories map[*Inode]struct{}
 	// lockWaits contains at least the mount's waiting lock requests with LockRequest.DetectsDeadlock.
 	lockWaits map[*call]struct{}
 }
@@ -46,20 +47,20 @@ type openState struct {
 }
 
 type replacedInode struct {
-	node   *inode
+	node   *Inode
 	expiry time.Time
 }
 
 func (s *Server) attachMount(c *call, attach *jobfspb.Attach) error {
-	if attach.ProtocolVersion != protocolVersion || c.mount != nil {
+	if attach.ProtocolVersion != wire.ProtocolVersion || c.mount != nil {
 		c.response.Failure = fmt.Sprintf("mount %d with protocol version %d refused: expected a new mount with version %d",
-			c.request.Mount, attach.ProtocolVersion, protocolVersion)
+			c.request.Mount, attach.ProtocolVersion, wire.ProtocolVersion)
 		return nil
 	}
 	c.session.mounts[c.request.Mount] = &attachment{
 		session: c.session, id: c.request.Mount, rank: attach.Rank,
-		isSuperuser: attach.IsSuperuser, isRestoring: attach.IsRestoring, openInodes: map[*inode]struct{}{},
-		commands: map[uint64]pendingCommand{}, renamedDirectories: map[*inode]struct{}{}, lockWaits: map[*call]struct{}{},
+		isSuperuser: attach.IsSuperuser, isRestoring: attach.IsRestoring, openInodes: map[*Inode]struct{}{},
+		commands: map[uint64]pendingCommand{}, renamedDirectories: map[*Inode]struct{}{}, lockWaits: map[*call]struct{}{},
 	}
 	c.response.LockedInodes, c.response.TracksCloses = s.listLockedInodes(attach.Rank), s.publication.isTracking
 	return nil
@@ -79,7 +80,7 @@ func (s *Server) detachMount(session *session, id uint64, keepState bool) {
 	s.cancelCommands(mount)
 }
 
-func (s *Server) addInheritedOpen(node *inode, rank uint32) {
+func (s *Server) addInheritedOpen(node *Inode, rank uint32) {
 	if sharing := node.getSharing(); !slices.Contains(sharing.inheritedRanks, rank) {
 		sharing.inheritedRanks = append(sharing.inheritedRanks, rank)
 		s.inheritedOpens[rank] = append(s.inheritedOpens[rank], node)
@@ -110,7 +111,7 @@ func (sharing *sharingState) listOpenRanks() []uint32 {
 	return slices.Compact(ranks)
 }
 
-func (s *Server) openInode(c *call, node *inode, open *jobfspb.Open) error {
+func (s *Server) openInode(c *call, node *Inode, open *jobfspb.Open) error {
 	// The client has checked a one-way request against its lease, and has already answered the guest.
 	if !c.request.OneWay {
 		if err := s.prepareOpen(c, node, open); err != nil {
@@ -131,20 +132,20 @@ func (s *Server) openInode(c *call, node *inode, open *jobfspb.Open) error {
 	return nil
 }
 
-func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
-	if !isPermitted(node.mode, open.RequiredAccess, c.mount.isSuperuser) {
-		return guestError(unix.EACCES)
+func (s *Server) prepareOpen(c *call, node *Inode, open *jobfspb.Open) error {
+	if !dirformat.IsPermitted(node.Mode, open.RequiredAccess, c.mount.isSuperuser) {
+		return wire.GuestError(unix.EACCES)
 	}
 	if node.getSharing().isSuperseded && (open.IsWritable || open.Truncate) {
-		return guestError(unix.ESTALE) // The kernel resolves the path again.
+		return wire.GuestError(unix.ESTALE) // The kernel resolves the path again.
 	}
 	// The kernel repeats an open after ESTALE, but not the fstat with which opendir follows it.
-	if node.children != nil && node.isBaseOnly() {
+	if node.Children != nil && node.isBaseOnly() {
 		if err := s.updateBaseAttributes(c, node); err != nil {
 			return err
 		}
 	}
-	if !open.Truncate || !dirformat.IsRegular(node.mode) {
+	if !open.Truncate || !dirformat.IsRegular(node.Mode) {
 		if err := s.holdBaseFile(c, node); err != nil {
 			return err
 		}
@@ -153,7 +154,7 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 				return err
 			}
 		}
-		if node.base.isOpen() && open.RequiredAccess&unix.R_OK != 0 && !node.live.GetWasRead() {
+		if node.Base.isOpen() && open.RequiredAccess&unix.R_OK != 0 && !node.live.GetWasRead() {
 			node.updateLiveState(func(live *jobfspb.LiveState) { live.WasRead = true })
 		}
 		return s.describeInode(c, node)
@@ -190,7 +191,7 @@ func (s *Server) releaseHandle(c *call, handle uint64) {
 	}
 }
 
-func (s *Server) closeInode(mount *attachment, node *inode) {
+func (s *Server) closeInode(mount *attachment, node *Inode) {
 	delete(node.sharing.opens, mount)
 	delete(mount.openInodes, node)
 	s.unlockAppends(mount, node)
@@ -198,12 +199,12 @@ func (s *Server) closeInode(mount *attachment, node *inode) {
 }
 
 // deleteIfUnused deletes an inode that has no name and is open nowhere.
-func (s *Server) deleteIfUnused(node *inode) {
+func (s *Server) deleteIfUnused(node *Inode) {
 	sharing := node.getSharing()
 	if len(sharing.opens) > 0 || len(sharing.inheritedRanks) > 0 {
 		return
 	}
-	if node.releaseBaseFile(); !node.isUnlinked() || sharing.isReplaced || s.tree.inodes[node.number] == nil {
+	if node.releaseBaseFile(); !node.isUnlinked() || sharing.isReplaced || s.tree.Inodes[node.number] == nil {
 		return
 	}
 	s.tree.deleteInode(node)
@@ -212,14 +213,14 @@ func (s *Server) deleteIfUnused(node *inode) {
 		holder.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: node.number}}, nil)
 		s.endLease(holder, node)
 	}
-	if dirformat.IsRegular(node.mode) {
+	if dirformat.IsRegular(node.Mode) {
 		s.discardBaseContents(node)
 		s.setFileSize(node, 0)
 	}
 }
 
 // retainReplacedInode keeps node for replacedInodeLifetime.
-func (s *Server) retainReplacedInode(node *inode) {
+func (s *Server) retainReplacedInode(node *Inode) {
 	if sharing := node.getSharing(); node.isUnlinked() && !sharing.isReplaced {
 		sharing.isReplaced = true
 		s.replacedInodes = append(s.replacedInodes, replacedInode{node, time.Now().Add(replacedInodeLifetime)})

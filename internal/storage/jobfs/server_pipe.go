@@ -30,7 +30,7 @@ type splitPipe struct {
 func (u pipeUse) lacksReader() bool { return !u.hasReader && u.hasWriter != u.hasReadWriter }
 func (u pipeUse) lacksWriter() bool { return !u.hasWriter && u.hasReader != u.hasReadWriter }
 
-func (s *Server) recordPipeOpen(node *inode, rank, access uint32) {
+func (s *Server) recordPipeOpen(node *Inode, rank, access uint32) {
 	sharing := node.getSharing()
 	if sharing.pipeUses == nil {
 		sharing.pipeUses = map[uint32]pipeUse{}
@@ -46,7 +46,7 @@ func (s *Server) recordPipeOpen(node *inode, rank, access uint32) {
 		return
 	}
 	if s.splitPipes == nil {
-		s.splitPipes = map[*inode]*splitPipe{}
+		s.splitPipes = map[*Inode]*splitPipe{}
 	}
 	s.splitPipes[node] = &splitPipe{err: err}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
 
 // For a job that publishes files, the server numbers the events by which a file becomes complete: the last close after
@@ -93,16 +94,16 @@ func (s *Server) startPublication() {
 	}
 }
 
-func (t *tree) takeSequence() uint64 {
+func (t *Tree) takeSequence() uint64 {
 	t.lastSequence++
 	return t.lastSequence
 }
 
-func (l *link) getJobPath() string {
-	if l.parent.number == rootInode || len(l.parent.links) == 0 {
-		return l.name
+func (l *Link) getJobPath() string {
+	if l.Parent.number == dirformat.RootInode || len(l.Parent.Links) == 0 {
+		return l.Name
 	}
-	return l.parent.links[0].getJobPath() + "/" + l.name
+	return l.Parent.Links[0].getJobPath() + "/" + l.Name
 }
 
 func (s *Server) publishesAllPaths() bool {
@@ -110,7 +111,7 @@ func (s *Server) publishesAllPaths() bool {
 }
 
 // isPublished also holds for a directory above a published path, because its renaming changes that path.
-func (s *Server) isPublished(entry *link) bool {
+func (s *Server) isPublished(entry *Link) bool {
 	if s.publishesAllPaths() {
 		return true
 	}
@@ -119,26 +120,26 @@ func (s *Server) isPublished(entry *link) bool {
 }
 
 // recordEvent notes that a publication would now have something new at one of entries.
-func (s *Server) recordEvent(entries ...*link) {
+func (s *Server) recordEvent(entries ...*Link) {
 	if s.publication.lastClose = s.tree.takeSequence(); s.publication.lastChange <= s.publication.saved && slices.ContainsFunc(entries, s.isPublished) {
 		s.publication.lastChange = s.tree.lastSequence
 	}
 }
 
 // recordNewName follows the creation of an entry, or the renaming of something onto it.
-func (s *Server) recordNewName(directory *inode, name []byte) {
-	if entry := directory.children.byName[string(name)]; s.publication.isTracking {
-		if entry.child.closeState.isOpen && entry.child.closeState.sequence == 0 {
+func (s *Server) recordNewName(directory *Inode, name []byte) {
+	if entry := directory.Children.ByName[string(name)]; s.publication.isTracking {
+		if entry.Child.closeState.isOpen && entry.Child.closeState.sequence == 0 {
 			s.tree.takeSequence() // The file is not complete yet.
 		} else {
 			s.recordEvent(entry)
 		}
-		entry.sequence, entry.child.record = s.tree.lastSequence, nil
+		entry.sequence, entry.Child.record = s.tree.lastSequence, nil
 	}
 }
 
 // recordRemoval precedes the removal of entry, or its renaming.
-func (s *Server) recordRemoval(entry *link) {
+func (s *Server) recordRemoval(entry *Link) {
 	// A file that no snapshot has had cannot have been published.
 	if s.publication.isTracking && (s.publication.saved == 0 || entry.sequence <= s.publication.saved) {
 		s.recordEvent(entry)
@@ -146,8 +147,8 @@ func (s *Server) recordRemoval(entry *link) {
 }
 
 // recordCompletion makes the current state of node a version to publish, at the position of sequence.
-func (s *Server) recordCompletion(node *inode, sequence uint64) {
-	s.recordEvent(node.links...)
+func (s *Server) recordCompletion(node *Inode, sequence uint64) {
+	s.recordEvent(node.Links...)
 	if sequence == 0 {
 		sequence = s.tree.lastSequence
 	}
@@ -160,7 +161,7 @@ func (s *Server) recordCompletion(node *inode, sequence uint64) {
 }
 
 // recordContentChange follows a change of node from the offset start on.
-func (s *Server) recordContentChange(c *call, node *inode, start uint64) {
+func (s *Server) recordContentChange(c *call, node *Inode, start uint64) {
 	if !s.publication.isTracking {
 		return
 	}
@@ -173,22 +174,22 @@ func (s *Server) recordContentChange(c *call, node *inode, start uint64) {
 	}
 	state.isOverwritten = state.isOverwritten || start < state.closedSize
 	if logs := s.config.PublishedPaths.Logs; len(logs) > 0 && node.size > 0 && s.publication.lastChange <= s.publication.saved &&
-		slices.ContainsFunc(node.links, func(entry *link) bool { return isLogEntry(entry, logs) }) {
+		slices.ContainsFunc(node.Links, func(entry *Link) bool { return isLogEntry(entry, logs) }) {
 		s.publication.lastChange = state.changeSequence
 	}
 }
 
-func isLogEntry(entry *link, logs []string) bool {
-	return slices.ContainsFunc(logs, func(log string) bool { return path.Base(log) == entry.name && log == entry.getJobPath() })
+func isLogEntry(entry *Link, logs []string) bool {
+	return slices.ContainsFunc(logs, func(log string) bool { return path.Base(log) == entry.Name && log == entry.getJobPath() })
 }
 
 // recordAttributeChange follows a change of the mode, group or times of node.
-func (s *Server) recordAttributeChange(node *inode) {
+func (s *Server) recordAttributeChange(node *Inode) {
 	switch {
 	case !s.publication.isTracking:
-	case node.children != nil:
+	case node.Children != nil:
 		// Its sequence would make all its contents new.
-		s.recordEvent(node.links...)
+		s.recordEvent(node.Links...)
 		node.closeState.changeSequence = s.tree.lastSequence
 	case node.closeState.isOpen:
 		node.closeState.changeSequence = s.tree.takeSequence()
@@ -198,22 +199,22 @@ func (s *Server) recordAttributeChange(node *inode) {
 }
 
 // recordWritableOpen follows the opening of a handle. A restoring mount only takes over one of its rank's.
-func (s *Server) recordWritableOpen(mount *attachment, node *inode) {
+func (s *Server) recordWritableOpen(mount *attachment, node *Inode) {
 	if node.sharing.opens[mount].writerCount++; s.publication.isTracking && !mount.isRestoring {
 		node.closeState.isOpen, node.record = true, nil
 	}
 }
 
 // recordDescriptorClose orders a close(2), which the guest waits for. The release of its handle may arrive later, and after other ranks' closes.
-func (s *Server) recordDescriptorClose(node *inode) {
-	if node.closeState.isOpen && node.closeState.changeSequence > node.closeState.sequence && !slices.ContainsFunc(node.links, func(entry *link) bool { return isLogEntry(entry, s.config.PublishedPaths.Logs) }) {
+func (s *Server) recordDescriptorClose(node *Inode) {
+	if node.closeState.isOpen && node.closeState.changeSequence > node.closeState.sequence && !slices.ContainsFunc(node.Links, func(entry *Link) bool { return isLogEntry(entry, s.config.PublishedPaths.Logs) }) {
 		s.publication.lastClose = s.tree.takeSequence()
 		node.getSharing().closeSequence = s.tree.lastSequence
 	}
 }
 
 // releaseWriter precedes the release of a handle that was open for writing.
-func (s *Server) releaseWriter(mount *attachment, node *inode) {
+func (s *Server) releaseWriter(mount *attachment, node *Inode) {
 	if node.sharing.opens[mount].writerCount--; !node.closeState.isOpen || mount.isRestoring || s.hasWriter(node) {
 		return
 	}
@@ -231,7 +232,7 @@ func (s *Server) releaseWriter(mount *attachment, node *inode) {
 }
 
 // hasWriter ignores the destination of a migration while the source runs, because its handles may be outdated.
-func (s *Server) hasWriter(node *inode) bool {
+func (s *Server) hasWriter(node *Inode) bool {
 	for mount, open := range node.getSharing().opens {
 		if open.writerCount > 0 && (!mount.isRestoring || !s.hasActiveMount(mount.rank)) {
 			return true
@@ -319,7 +320,7 @@ func (s *Server) WaitForPublication(ctx context.Context, onDemand func()) error 
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-s.ctx.Done():
-			return ErrClosed
+			return wire.ErrClosed
 		}
 		s.mu.Lock()
 	}

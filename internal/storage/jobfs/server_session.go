@@ -15,19 +15,12 @@ import (
 )
 
 const (
-	protocolVersion = 4
 	// maxSessionReadCount bounds the read buffers of one connection that are not yet in its send queue.
 	maxSessionReadCount = 8
 )
 
 // errDeferred means that an operation has changed nothing and will be executed again or answered later.
 var errDeferred = errors.New("operation deferred")
-
-// guestError is the only kind of error that a guest sees. It is distinct from unix.Errno, so that an
-// error of the server's own storage can never be mistaken for one.
-type guestError unix.Errno
-
-func (e guestError) Error() string { return unix.Errno(e).Error() }
 
 // session is the server's end of one client's connection.
 type session struct {
@@ -41,7 +34,7 @@ type session struct {
 	// volumeAddress is where other clients reach the client's volume.
 	volumeAddress  string
 	mounts         map[uint64]*attachment
-	leasedInodes   map[*inode]struct{}
+	leasedInodes   map[*Inode]struct{}
 	lastReceivedID uint64
 }
 
@@ -63,7 +56,7 @@ type call struct {
 
 	// Each execution sets the remaining fields again.
 	mount    *attachment
-	node     *inode
+	node     *Inode
 	response *jobfspb.Response
 }
 
@@ -73,7 +66,7 @@ func (s *Server) ServeConn(conn net.Conn) {
 		queue:        wire.NewSendQueue(),
 		readSlots:    semaphore.NewWeighted(maxSessionReadCount),
 		mounts:       map[uint64]*attachment{},
-		leasedInodes: map[*inode]struct{}{},
+		leasedInodes: map[*Inode]struct{}{},
 	}
 	session.ctx, session.cancel = context.WithCancel(s.ctx)
 	s.mu.Lock()
@@ -122,7 +115,7 @@ func (s *Server) endSession(session *session, cause error) {
 	delete(s.sessions, session)
 	for id, mount := range session.mounts {
 		if !mount.isRestoring {
-			s.failLocked(fmt.Errorf("connection to the host of rank %d ended: %w", mount.rank, errors.Join(ErrDisconnected, cause)))
+			s.failLocked(fmt.Errorf("connection to the host of rank %d ended: %w", mount.rank, errors.Join(wire.ErrDisconnected, cause)))
 			return
 		}
 		s.detachMount(session, id, true)
@@ -147,7 +140,7 @@ func (s *Server) executeLocked(c *call) {
 }
 
 func (s *Server) completeLocked(c *call, err error, data *wire.Buffer) {
-	var errno guestError
+	var errno wire.GuestError
 	switch {
 	case errors.Is(err, errDeferred):
 		return
@@ -179,12 +172,12 @@ func (s *Server) resumeCalls(waiters *[]*call) {
 
 // dispatchCall runs the operations on sessions and mounts.
 func (s *Server) dispatchCall(c *call) error {
-	c.mount, c.node = c.session.mounts[c.request.Mount], s.tree.inodes[c.request.Inode]
+	c.mount, c.node = c.session.mounts[c.request.Mount], s.tree.Inodes[c.request.Inode]
 	switch operation := c.request.Operation.(type) {
 	case *jobfspb.Request_Attach:
 		return s.attachMount(c, operation.Attach)
 	case *jobfspb.Request_AcknowledgeRecall:
-		if c.request.Inode == namespaceInode {
+		if c.request.Inode == wire.NamespaceInode {
 			c.node = &s.namespace
 		}
 		if c.node != nil {
@@ -198,7 +191,7 @@ func (s *Server) dispatchCall(c *call) error {
 		return s.recordWrites(c, operation.RecordWrites)
 	}
 	if c.mount == nil {
-		return guestError(unix.ENOTCONN)
+		return wire.GuestError(unix.ENOTCONN)
 	}
 	switch operation := c.request.Operation.(type) {
 	case *jobfspb.Request_Detach:
@@ -244,7 +237,7 @@ func (s *Server) dispatchInodeCall(c *call) error {
 	}
 	if c.node == nil {
 		// The inode was deleted after the kernel looked it up. ESTALE makes it resolve the path again.
-		return guestError(unix.ESTALE)
+		return wire.GuestError(unix.ESTALE)
 	}
 	if changesContents(c.request) {
 		if err := s.findHardLinks(c, c.node); err != nil {
@@ -279,7 +272,7 @@ func (s *Server) dispatchInodeCall(c *call) error {
 	case *jobfspb.Request_GetPath:
 		c.response.Path = c.node.listPathComponents()
 	case *jobfspb.Request_SetLock:
-		s.tree.hasBaseLocks = s.tree.hasBaseLocks || c.node.getParent().base != nil && operation.SetLock.GetLock().GetType() == jobfspb.Lock_TYPE_EXCLUSIVE
+		s.tree.hasBaseLocks = s.tree.hasBaseLocks || c.node.getParent().Base != nil && operation.SetLock.GetLock().GetType() == jobfspb.Lock_TYPE_EXCLUSIVE
 		return s.setLock(c, operation.SetLock)
 	case *jobfspb.Request_GetLock:
 		return s.getLock(c, operation.GetLock)

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/blockmap"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/extentmap"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -124,7 +126,7 @@ func (s *serverStorage) getFile(slot uint32) *blockmap.File {
 	if file := s.changedFiles[slot]; file != nil {
 		return file
 	}
-	return &blockmap.File{Extent: getSlotExtent(slot)}
+	return &blockmap.File{Extent: dirformat.GetSlotExtent(slot)}
 }
 
 // writeAt takes ownership of data.
@@ -148,8 +150,8 @@ func (s *serverStorage) truncate(slot uint32, size uint64) {
 
 // beginRead reads extents as of the tasks queued so far. The caller must call finish, which returns
 // their contents one after the other. sharedExtents are the parts of them that are in shared inputs.
-func (s *serverStorage) beginRead(slot uint32, extents, sharedExtents extentMap) (finish func() (*wire.Buffer, error)) {
-	start, end := extents.getBounds()
+func (s *serverStorage) beginRead(slot uint32, extents, sharedExtents extentmap.Map) (finish func() (*wire.Buffer, error)) {
+	start, end := extents.GetBounds()
 	var buffer *wire.Buffer
 	var readImage func() error
 	wait := s.queueTask(func() error {
@@ -176,7 +178,7 @@ func (s *serverStorage) beginRead(slot uint32, extents, sharedExtents extentMap)
 		if err := readImage(); err != nil {
 			return nil, err
 		}
-		buffer.Truncate(len(extents.gather(buffer.Bytes(), buffer.Bytes(), start)))
+		buffer.Truncate(len(extents.Gather(buffer.Bytes(), buffer.Bytes(), start)))
 		return buffer, nil
 	}
 }

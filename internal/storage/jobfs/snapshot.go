@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/blockmap"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsvolume"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -24,7 +25,7 @@ type Snapshot struct {
 	changedFiles []blockmap.File
 	// unusedObjects maps the objects that lost their last extent after the snapshot to their holders.
 	// Server.mu guards it.
-	unusedObjects map[objectKey]*session
+	unusedObjects map[fsvolume.ObjectKey]*session
 }
 
 // Snapshot captures the directory without copying file contents. The snapshots of the volumes belong to
@@ -43,7 +44,7 @@ func (s *Server) Snapshot() (*Snapshot, error) {
 	}
 	s.expireReplacedInodes(time.Now().Add(replacedInodeLifetime))
 	s.saveOpenBaseFiles()
-	snapshot, storage := &Snapshot{server: s, tree: s.tree.encode(), unusedObjects: map[objectKey]*session{}}, s.storage
+	snapshot, storage := &Snapshot{server: s, tree: s.tree.Encode(), unusedObjects: map[fsvolume.ObjectKey]*session{}}, s.storage
 	snapshot.tree.Locks = s.encodeLocks()
 	snapshot.waitForFiles = storage.queueTask(func() error {
 		for _, file := range storage.changedFiles {
@@ -65,7 +66,7 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 		}
 		return fmt.Errorf("store file contents of job directory: %w", err)
 	}
-	if err := writeTree(ctx, writer, s.tree); err != nil {
+	if err := WriteTree(ctx, writer, s.tree); err != nil {
 		return fmt.Errorf("store tree of job directory: %w", err)
 	}
 	return nil
@@ -126,7 +127,7 @@ func (s *Snapshot) Discard() {
 func (s *Snapshot) endLocked() {
 	s.server.snapshot = nil
 	for key, holder := range s.unusedObjects {
-		if node := s.server.tree.inodes[key.inode]; node == nil || node.objects[key.id] == nil {
+		if node := s.server.tree.Inodes[key.Inode]; node == nil || node.objects[key.ID] == nil {
 			s.server.reportUnusedObject(holder, key)
 		}
 	}

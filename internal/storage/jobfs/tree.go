@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/extentmap"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
@@ -23,27 +24,27 @@ const (
 	limitedOffsetFlag = 1 << (2 * cookieBitCount)
 )
 
-// inode is a file, directory or symbolic link.
-type inode struct {
+// Inode is a file, directory or symbolic link.
+type Inode struct {
 	number uint64
-	mode   uint32
+	Mode   uint32
 	size   uint64
 	// groupID is jobfspb.Attributes.GroupId. Inodes share the value, which never changes.
 	groupID *uint32
-	// version counts the changes of a regular file's contents or of a directory's permissions or group.
-	version                                  uint64
+	// Version counts the changes of a regular file's contents or of a directory's permissions or group.
+	Version                                  uint64
 	accessTime, modificationTime, changeTime int64
 	symlinkTarget                            []byte
-	links                                    []*link
+	Links                                    []*Link
 
 	// A regular file's contents are in the objects that extents names, and otherwise in its slot.
-	slot    uint32
-	extents extentMap
+	Slot    uint32
+	Extents extentmap.Map
 	objects map[uint64]*objectUse
-	// children is nil unless the inode is a directory.
-	children *directory
-	// base is nil unless the contents or further entries come from a live base. live is never modified in place.
-	base *baseState
+	// Children is nil unless the inode is a directory.
+	Children *directory
+	// Base is nil unless the contents or further entries come from a live base. live is never modified in place.
+	Base *baseState
 	live *jobfspb.LiveState
 
 	closeState closeState
@@ -54,35 +55,35 @@ type inode struct {
 	sharing *sharingState
 }
 
-// link is a directory entry.
-type link struct {
-	parent  *inode
-	child   *inode // nil once the entry is removed
-	name    string
+// Link is a directory entry.
+type Link struct {
+	Parent  *Inode
+	Child   *Inode // nil once the entry is removed
+	Name    string
 	cookie  uint64
-	isInput bool
+	IsInput bool
 	// isBase is jobfspb.Link.IsBase. baseSequence is that of the newest examination of the base that confirmed the entry.
 	isBase       bool
 	baseSequence uint64
 	// sequence is jobfspb.Link.Sequence.
 	sequence uint64
 	// followed is nil unless the entry is a follower.
-	followed *entryKey
+	followed *dirformat.EntryKey
 }
 
 type directory struct {
-	byName map[string]*link
+	ByName map[string]*Link
 	// byCookie is sorted. At most half of it is removed entries.
-	byCookie          []*link
+	byCookie          []*Link
 	lastCookie        uint64
 	subdirectoryCount uint32
-	// whiteouts has immutable values.
-	whiteouts map[string]*jobfspb.Whiteout
+	// Whiteouts has immutable values.
+	Whiteouts map[string]*jobfspb.Whiteout
 }
 
-// tree is the namespace of a job directory. Its methods do not check preconditions.
-type tree struct {
-	inodes        map[uint64]*inode
+// Tree is the namespace of a job directory. Its methods do not check preconditions.
+type Tree struct {
+	Inodes        map[uint64]*Inode
 	lastInode     uint64
 	usedSlotCount uint32
 	freeSlots     []uint32
@@ -90,9 +91,9 @@ type tree struct {
 	// These are the fields of jobfspb.Tree.
 	lastSequence, allPathsSequence uint64
 	// followers is indexed by the followed directory and name. It keeps removed entries.
-	followers map[uint64]map[string][]*link
-	// hasLiveBase means that some directory has had one. baseInputs is jobfspb.Tree.BaseInputs, in which a later entry replaces an earlier one.
-	hasLiveBase bool
+	followers map[uint64]map[string][]*Link
+	// HasLiveBase means that some directory has had one. baseInputs is jobfspb.Tree.BaseInputs, in which a later entry replaces an earlier one.
+	HasLiveBase bool
 	baseInputs  []*jobfspb.Entry
 	// inputMountPoint is jobfspb.Tree.InputMountPoint.
 	inputMountPoint uint64
@@ -101,55 +102,55 @@ type tree struct {
 	// hasBaseLocks is jobfspb.Tree.HasBaseLocks.
 	hasBaseLocks bool
 	// baseHardLinks is indexed by jobfspb.LiveState.HardLinkKey.
-	baseHardLinks map[uint64]*inode
+	baseHardLinks map[uint64]*Inode
 	// nestedBases has the inodes that had a base when the server started, and whose directory had none.
-	nestedBases []*inode
+	nestedBases []*Inode
 	// lostDirectories is not saved.
 	lostDirectories lostDirectories
 }
 
 // newTree returns a tree that holds only the root directory.
-func newTree(rootPermissions uint32, now int64) *tree {
-	t := &tree{inodes: map[uint64]*inode{}}
+func newTree(rootPermissions uint32, now int64) *Tree {
+	t := &Tree{Inodes: map[uint64]*Inode{}}
 	t.createInode(unix.S_IFDIR|rootPermissions, nil, now)
 	return t
 }
 
-func (t *tree) hasCapacity() bool { return t.metadataBytes < dirformat.MaxMetadataBytes }
+func (t *Tree) hasCapacity() bool { return t.metadataBytes < dirformat.MaxMetadataBytes }
 
-func (t *tree) createInode(mode uint32, symlinkTarget []byte, now int64) *inode {
+func (t *Tree) createInode(mode uint32, symlinkTarget []byte, now int64) *Inode {
 	t.lastInode++
 	return t.createNumberedInode(t.lastInode, mode, symlinkTarget, now)
 }
 
-func (t *tree) createNumberedInode(number uint64, mode uint32, symlinkTarget []byte, now int64) *inode {
-	node := &inode{
-		number: number, mode: mode, size: uint64(len(symlinkTarget)), symlinkTarget: symlinkTarget,
+func (t *Tree) createNumberedInode(number uint64, mode uint32, symlinkTarget []byte, now int64) *Inode {
+	node := &Inode{
+		number: number, Mode: mode, size: uint64(len(symlinkTarget)), symlinkTarget: symlinkTarget,
 		accessTime: now, modificationTime: now, changeTime: now,
 	}
 	if dirformat.IsRegular(mode) {
-		node.slot = t.allocateSlot()
+		node.Slot = t.allocateSlot()
 	}
 	t.insertInode(node)
 	return node
 }
 
 // inheritGroup applies the set-group-ID bit of the directory in which n is created.
-func (n *inode) inheritGroup(parent *inode) {
-	if parent.mode&unix.S_ISGID == 0 {
+func (n *Inode) inheritGroup(parent *Inode) {
+	if parent.Mode&unix.S_ISGID == 0 {
 		return
 	}
-	if n.groupID = parent.groupID; n.children != nil {
-		n.mode |= unix.S_ISGID
+	if n.groupID = parent.groupID; n.Children != nil {
+		n.Mode |= unix.S_ISGID
 	}
 }
 
 // isRootsDirectory reports whether name in parent is dirformat.RootsDirectory, which a job cannot list or change.
-func isRootsDirectory(parent *inode, name string) bool {
-	return parent.number == rootInode && name == dirformat.RootsDirectory
+func isRootsDirectory(parent *Inode, name string) bool {
+	return parent.number == dirformat.RootInode && name == dirformat.RootsDirectory
 }
 
-func (t *tree) allocateSlot() uint32 {
+func (t *Tree) allocateSlot() uint32 {
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		slot := t.freeSlots[last]
 		t.freeSlots = t.freeSlots[:last]
@@ -159,75 +160,75 @@ func (t *tree) allocateSlot() uint32 {
 	return t.usedSlotCount - 1
 }
 
-func (t *tree) insertInode(node *inode) {
-	if dirformat.IsDirectory(node.mode) {
+func (t *Tree) insertInode(node *Inode) {
+	if dirformat.IsDirectory(node.Mode) {
 		node.size = 4096
-		node.children = &directory{byName: map[string]*link{}, lastCookie: parentCookie}
+		node.Children = &directory{ByName: map[string]*Link{}, lastCookie: parentCookie}
 	}
-	t.inodes[node.number] = node
+	t.Inodes[node.number] = node
 	t.metadataBytes += inodeCostBytes + len(node.symlinkTarget)
 }
 
-func (t *tree) deleteInode(node *inode) {
-	if dirformat.IsRegular(node.mode) {
-		t.freeSlots = append(t.freeSlots, node.slot)
+func (t *Tree) deleteInode(node *Inode) {
+	if dirformat.IsRegular(node.Mode) {
+		t.freeSlots = append(t.freeSlots, node.Slot)
 	}
-	delete(t.inodes, node.number)
+	delete(t.Inodes, node.number)
 	t.setHardLinkKey(node, 0)
 	t.clearWhiteouts(node)
 	t.metadataBytes -= inodeCostBytes + len(node.symlinkTarget)
 }
 
-func (t *tree) addLink(parent *inode, name string, child *inode, now int64) *link {
-	parent.children.lastCookie++
-	entry := &link{parent: parent, child: child, name: name, cookie: parent.children.lastCookie}
+func (t *Tree) addLink(parent *Inode, name string, child *Inode, now int64) *Link {
+	parent.Children.lastCookie++
+	entry := &Link{Parent: parent, Child: child, Name: name, cookie: parent.Children.lastCookie}
 	t.insertLink(entry)
 	parent.markModified(now)
 	child.markChanged(now)
 	return entry
 }
 
-func (t *tree) insertLink(entry *link) {
-	children := entry.parent.children
-	children.byName[entry.name] = entry
+func (t *Tree) insertLink(entry *Link) {
+	children := entry.Parent.Children
+	children.ByName[entry.Name] = entry
 	children.byCookie = append(children.byCookie, entry)
-	entry.attachChild(entry.child)
-	t.metadataBytes += dirformat.LinkCostBytes + len(entry.name)
+	entry.attachChild(entry.Child)
+	t.metadataBytes += dirformat.LinkCostBytes + len(entry.Name)
 }
 
-func (t *tree) removeLink(entry *link, now int64) {
-	children, child := entry.parent.children, entry.detachChild()
-	delete(children.byName, entry.name)
-	if len(children.byCookie) > 2*len(children.byName) {
-		children.byCookie = slices.DeleteFunc(children.byCookie, func(other *link) bool { return other.child == nil })
+func (t *Tree) removeLink(entry *Link, now int64) {
+	children, child := entry.Parent.Children, entry.detachChild()
+	delete(children.ByName, entry.Name)
+	if len(children.byCookie) > 2*len(children.ByName) {
+		children.byCookie = slices.DeleteFunc(children.byCookie, func(other *Link) bool { return other.Child == nil })
 	}
-	t.metadataBytes -= dirformat.LinkCostBytes + len(entry.name)
-	entry.parent.markModified(now)
+	t.metadataBytes -= dirformat.LinkCostBytes + len(entry.Name)
+	entry.Parent.markModified(now)
 	child.markChanged(now)
 }
 
 // replaceChild keeps the entry's cookie, so that a listing in progress shows the name exactly once.
-func (t *tree) replaceChild(entry *link, child *inode, now int64) {
+func (t *Tree) replaceChild(entry *Link, child *Inode, now int64) {
 	entry.detachChild().markChanged(now)
 	entry.attachChild(child)
-	entry.isInput, entry.followed = false, nil
-	entry.parent.markModified(now)
+	entry.IsInput, entry.followed = false, nil
+	entry.Parent.markModified(now)
 	child.markChanged(now)
 }
 
-func (l *link) attachChild(child *inode) {
-	if child.children != nil && !isRootsDirectory(l.parent, l.name) {
-		l.parent.children.subdirectoryCount++
+func (l *Link) attachChild(child *Inode) {
+	if child.Children != nil && !isRootsDirectory(l.Parent, l.Name) {
+		l.Parent.Children.subdirectoryCount++
 	}
-	l.child, child.links = child, append(child.links, l)
+	l.Child, child.Links = child, append(child.Links, l)
 }
 
-func (l *link) detachChild() *inode {
-	child := l.child
-	if child.children != nil && !isRootsDirectory(l.parent, l.name) {
-		l.parent.children.subdirectoryCount--
+func (l *Link) detachChild() *Inode {
+	child := l.Child
+	if child.Children != nil && !isRootsDirectory(l.Parent, l.Name) {
+		l.Parent.Children.subdirectoryCount--
 	}
-	l.child, child.links = nil, slices.DeleteFunc(child.links, func(other *link) bool { return other == l })
+	l.Child, child.Links = nil, slices.DeleteFunc(child.Links, func(other *Link) bool { return other == l })
 	return child
 }
 
@@ -249,40 +250,40 @@ func (d *directory) decodeOffset(offset uint64) (cookie, cookieLimit uint64) {
 }
 
 // iterateAfter yields the entries whose cookie is greater than cookie, in order.
-func (d *directory) iterateAfter(cookie uint64) iter.Seq[*link] {
-	return func(yield func(*link) bool) {
-		start, _ := slices.BinarySearchFunc(d.byCookie, cookie, func(entry *link, cookie uint64) int {
+func (d *directory) iterateAfter(cookie uint64) iter.Seq[*Link] {
+	return func(yield func(*Link) bool) {
+		start, _ := slices.BinarySearchFunc(d.byCookie, cookie, func(entry *Link, cookie uint64) int {
 			return cmp.Compare(entry.cookie-1, cookie)
 		})
 		for _, entry := range d.byCookie[start:] {
-			if entry.child != nil && !yield(entry) {
+			if entry.Child != nil && !yield(entry) {
 				return
 			}
 		}
 	}
 }
 
-func (n *inode) markChanged(now int64) {
+func (n *Inode) markChanged(now int64) {
 	n.changeTime, n.record = now, nil
 }
 
-func (n *inode) markModified(now int64) {
+func (n *Inode) markModified(now int64) {
 	n.modificationTime = now
 	n.markChanged(now)
 }
 
-func (n *inode) isUnlinked() bool { return len(n.links) == 0 && n.number != rootInode }
+func (n *Inode) isUnlinked() bool { return len(n.Links) == 0 && n.number != dirformat.RootInode }
 
 // getParent returns the directory that contains directory n, or n if there is none.
-func (n *inode) getParent() *inode {
-	if len(n.links) == 0 {
+func (n *Inode) getParent() *Inode {
+	if len(n.Links) == 0 {
 		return n
 	}
-	return n.links[0].parent
+	return n.Links[0].Parent
 }
 
 // contains reports whether directory other is n or is below n.
-func (n *inode) contains(other *inode) bool {
+func (n *Inode) contains(other *Inode) bool {
 	for other != n && other != other.getParent() {
 		other = other.getParent()
 	}
@@ -290,36 +291,36 @@ func (n *inode) contains(other *inode) bool {
 }
 
 // getPath returns one path of the inode for messages.
-func (n *inode) getPath() string {
-	if len(n.links) == 0 {
-		return GetReopenPath(n.number)
+func (n *Inode) getPath() string {
+	if len(n.Links) == 0 {
+		return dirformat.GetReopenPath(n.number)
 	}
-	path := n.links[0].name
-	for parent := n.getParent(); len(parent.links) > 0 && len(path) < dirformat.MaxPathLength; parent = parent.getParent() {
-		path = parent.links[0].name + "/" + path
+	path := n.Links[0].Name
+	for parent := n.getParent(); len(parent.Links) > 0 && len(path) < dirformat.MaxPathLength; parent = parent.getParent() {
+		path = parent.Links[0].Name + "/" + path
 	}
 	return path
 }
 
-// getJobPath is getPath, and "." for the top directory.
-func (n *inode) getJobPath() string {
-	if n.number == rootInode {
+// GetJobPath is getPath, and "." for the top directory.
+func (n *Inode) GetJobPath() string {
+	if n.number == dirformat.RootInode {
 		return "."
 	}
 	return n.getPath()
 }
 
-func (n *inode) getAttributes() *jobfspb.Attributes {
-	linkCount := uint32(len(n.links))
-	if n.children != nil && !n.isUnlinked() {
-		linkCount = 2 + n.children.subdirectoryCount
+func (n *Inode) getAttributes() *jobfspb.Attributes {
+	linkCount := uint32(len(n.Links))
+	if n.Children != nil && !n.isUnlinked() {
+		linkCount = 2 + n.Children.subdirectoryCount
 	}
-	if n.base != nil && linkCount > 0 {
-		linkCount = max(linkCount, n.base.linkCount)
+	if n.Base != nil && linkCount > 0 {
+		linkCount = max(linkCount, n.Base.linkCount)
 	}
 	return &jobfspb.Attributes{
-		Base:  n.base.getReference(),
-		Inode: n.number, Mode: n.mode, GroupId: n.groupID, Size: n.size, LinkCount: linkCount, Version: n.version, SymlinkTarget: n.symlinkTarget,
+		Base:  n.Base.getReference(),
+		Inode: n.number, Mode: n.Mode, GroupId: n.groupID, Size: n.size, LinkCount: linkCount, Version: n.Version, SymlinkTarget: n.symlinkTarget,
 		AccessTime: n.accessTime, ModificationTime: n.modificationTime, ChangeTime: n.changeTime,
 	}
 }

@@ -57,11 +57,7 @@ func (b *baseState) getPath() string { return string(b.reference.Path) }
 
 func (b *baseState) isOpen() bool { return b != nil && b.file != nil }
 
-func isSameBaseFile(reference *jobfspb.BaseReference, status *livebase.Status) bool {
-	return reference.Inode == status.Inode && reference.BirthTime == status.BirthTime
-}
-
-func (n *inode) updateLiveState(update func(*jobfspb.LiveState)) {
+func (n *Inode) updateLiveState(update func(*jobfspb.LiveState)) {
 	live := &jobfspb.LiveState{}
 	if n.live != nil {
 		live = proto.CloneOf(n.live)
@@ -70,22 +66,22 @@ func (n *inode) updateLiveState(update func(*jobfspb.LiveState)) {
 	n.live, n.record = live, nil
 }
 
-func (n *inode) encodeLiveState() *jobfspb.LiveState {
-	if n.children == nil || len(n.children.whiteouts) == 0 {
+func (n *Inode) encodeLiveState() *jobfspb.LiveState {
+	if n.Children == nil || len(n.Children.Whiteouts) == 0 {
 		return n.live
 	}
-	return &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes(), Whiteouts: sortWhiteouts(n.children.whiteouts)}
+	return &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes(), Whiteouts: sortWhiteouts(n.Children.Whiteouts)}
 }
 
-func (t *tree) decodeLiveState(node *inode, record *jobfspb.Inode) {
+func (t *Tree) decodeLiveState(node *Inode, record *jobfspb.Inode) {
 	if reference := record.Attributes.Base; reference != nil {
-		node.base, t.hasLiveBase = &baseState{reference: reference, changeTime: node.changeTime}, true
+		node.Base, t.HasLiveBase = &baseState{reference: reference, changeTime: node.changeTime}, true
 	}
-	if node.live = record.Live; node.children == nil {
+	if node.live = record.Live; node.Children == nil {
 		t.setHardLinkKey(node, node.live.GetHardLinkKey())
 	} else if len(node.live.GetWhiteouts()) > 0 {
 		for _, whiteout := range node.live.Whiteouts {
-			t.addWhiteout(node, whiteout)
+			t.AddWhiteout(node, whiteout)
 		}
 		node.live = &jobfspb.LiveState{SavedTimes: node.live.SavedTimes}
 	}
@@ -93,7 +89,7 @@ func (t *tree) decodeLiveState(node *inode, record *jobfspb.Inode) {
 }
 
 // setHardLinkKey makes further names of the base with that key lead to node, or none if it is 0.
-func (t *tree) setHardLinkKey(node *inode, key uint64) {
+func (t *Tree) setHardLinkKey(node *Inode, key uint64) {
 	if previous := node.live.GetHardLinkKey(); previous != key {
 		if t.baseHardLinks[previous] == node {
 			delete(t.baseHardLinks, previous)
@@ -102,7 +98,7 @@ func (t *tree) setHardLinkKey(node *inode, key uint64) {
 	}
 	if key != 0 {
 		if t.baseHardLinks == nil {
-			t.baseHardLinks = map[uint64]*inode{}
+			t.baseHardLinks = map[uint64]*Inode{}
 		}
 		t.baseHardLinks[key] = node
 	}
@@ -117,71 +113,71 @@ func computeHardLinkKey(status *livebase.Status) uint64 {
 }
 
 // isRunningProgram reports whether reads of n come from its slot although it has a base.
-func (n *inode) isRunningProgram() bool {
-	return n.base.isOpen() && n.live.GetIsExecuted() && n.live.GetIsSaved()
+func (n *Inode) isRunningProgram() bool {
+	return n.Base.isOpen() && n.live.GetIsExecuted() && n.live.GetIsSaved()
 }
 
 // isBaseOnly reports whether n is no part of the job's state.
-func (n *inode) isBaseOnly() bool {
-	return n.base != nil && (n.children == nil || len(n.links) > 0 && n.links[0].isBase)
+func (n *Inode) isBaseOnly() bool {
+	return n.Base != nil && (n.Children == nil || len(n.Links) > 0 && n.Links[0].isBase)
 }
 
 // attachBase follows the creation or renaming of entry. A directory then shows what others put at its path in the base of its parent.
 // It inherits the whiteouts of the earlier directories at that path, whose entries the host may still have.
-func (t *tree) attachBase(entry *link) {
-	parent, node := entry.parent, entry.child
-	if parent.base == nil || node.children == nil || node.mode&dirformat.ModeUnreadable != 0 {
+func (t *Tree) attachBase(entry *Link) {
+	parent, node := entry.Parent, entry.Child
+	if parent.Base == nil || node.Children == nil || node.Mode&dirformat.ModeUnreadable != 0 {
 		return
 	}
-	node.base, node.record = &baseState{reference: &jobfspb.BaseReference{Path: []byte(path.Join(parent.base.getPath(), entry.name))}}, nil
-	for _, whiteout := range parent.children.whiteouts[entry.name].GetChildren() {
-		t.addWhiteout(node, whiteout)
+	node.Base, node.record = &baseState{reference: &jobfspb.BaseReference{Path: []byte(path.Join(parent.Base.getPath(), entry.Name))}}, nil
+	for _, whiteout := range parent.Children.Whiteouts[entry.Name].GetChildren() {
+		t.AddWhiteout(node, whiteout)
 	}
-	for child := range node.children.iterateAfter(0) {
-		child.isInput, child.child.record = false, nil
+	for child := range node.Children.iterateAfter(0) {
+		child.IsInput, child.Child.record = false, nil
 		t.attachBase(child)
 	}
 }
 
 // detachRenamedDirectory disconnects directory, which has no base links, from the base at its previous path.
-func (t *tree) detachRenamedDirectory(directory *inode) {
-	directory.base, directory.record = nil, nil
+func (t *Tree) detachRenamedDirectory(directory *Inode) {
+	directory.Base, directory.record = nil, nil
 	t.clearWhiteouts(directory)
-	for entry := range directory.children.iterateAfter(0) {
-		entry.child.endSharedUse()
+	for entry := range directory.Children.iterateAfter(0) {
+		entry.Child.endSharedUse()
 	}
 }
 
 // endSharedUse precedes the removal or renaming of n. It was a temporary file, not a lock or a log.
-func (n *inode) endSharedUse() {
+func (n *Inode) endSharedUse() {
 	if n.live != nil {
 		n.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive, live.AppendOffset = false, nil })
 	}
 }
 
 // appendDirectories appends the directories at and below n.
-func (n *inode) appendDirectories(directories []*inode) []*inode {
-	if n.children != nil {
+func (n *Inode) appendDirectories(directories []*Inode) []*Inode {
+	if n.Children != nil {
 		directories = append(directories, n)
-		for entry := range n.children.iterateAfter(0) {
-			directories = entry.child.appendDirectories(directories)
+		for entry := range n.Children.iterateAfter(0) {
+			directories = entry.Child.appendDirectories(directories)
 		}
 	}
 	return directories
 }
 
-// isCreatedDirectory reports whether n is a directory that the job has created or renamed.
-func (n *inode) isCreatedDirectory() bool {
-	return n.children != nil && len(n.links) > 0 && !n.links[0].isBase && !n.links[0].isInput
+// IsCreatedDirectory reports whether n is a directory that the job has created or renamed.
+func (n *Inode) IsCreatedDirectory() bool {
+	return n.Children != nil && len(n.Links) > 0 && !n.Links[0].isBase && !n.Links[0].IsInput
 }
 
 // isInputOfBase reports whether l has been imported at its current path.
-func (l *link) isInputOfBase() bool { return l.isInput && l.parent.base != nil }
+func (l *Link) isInputOfBase() bool { return l.IsInput && l.Parent.Base != nil }
 
 // extendSavedTimes precedes each encoding of n, from which the job's output may be written.
-func (n *inode) extendSavedTimes() {
+func (n *Inode) extendSavedTimes() {
 	saved := n.live.GetSavedTimes()
-	if n.base != nil && !n.isCreatedDirectory() || saved != nil && (n.children != nil || isWithinTimes(saved, n.modificationTime)) {
+	if n.Base != nil && !n.IsCreatedDirectory() || saved != nil && (n.Children != nil || isWithinTimes(saved, n.modificationTime)) {
 		return
 	}
 	n.updateLiveState(func(live *jobfspb.LiveState) {
@@ -203,8 +199,8 @@ func joinTimes(a, b *jobfspb.TimeRange) *jobfspb.TimeRange {
 	return &jobfspb.TimeRange{First: min(a.First, b.First), Last: max(a.Last, b.Last)}
 }
 
-// computeVersionFingerprint identifies a version without its contents. It differs from every result of computeFingerprint.
-func computeVersionFingerprint(version *jobfspb.Entry) uint64 {
+// ComputeVersionFingerprint identifies a version without its contents. It differs from every result of computeFingerprint.
+func ComputeVersionFingerprint(version *jobfspb.Entry) uint64 {
 	if dirformat.IsRegular(version.Mode) {
 		return xxh3.Hash(fmt.Append(nil, "version ", version.Size, version.ModificationTime))
 	}
@@ -212,7 +208,7 @@ func computeVersionFingerprint(version *jobfspb.Entry) uint64 {
 }
 
 // anyDirectoryFingerprint hides every directory, because the job cannot know the identity of one that its output creates.
-var anyDirectoryFingerprint = computeVersionFingerprint(&jobfspb.Entry{Mode: unix.S_IFDIR})
+var anyDirectoryFingerprint = ComputeVersionFingerprint(&jobfspb.Entry{Mode: unix.S_IFDIR})
 
 func computeBaseIdentity(mode uint32, inode uint64, birthTime int64) uint64 {
 	if !dirformat.IsDirectory(mode) || inode == 0 {
@@ -228,188 +224,188 @@ func describeBaseStatus(status *livebase.Status) *jobfspb.Entry {
 	}
 }
 
-func (n *inode) describeVersion() *jobfspb.Entry {
-	reference := n.base.getReference()
+func (n *Inode) describeVersion() *jobfspb.Entry {
+	reference := n.Base.getReference()
 	return &jobfspb.Entry{
-		Mode: n.mode, GroupId: n.groupID, Size: n.size, ModificationTime: n.modificationTime, SymlinkTarget: n.symlinkTarget,
-		BaseIdentity: computeBaseIdentity(n.mode, reference.GetInode(), reference.GetBirthTime()),
+		Mode: n.Mode, GroupId: n.groupID, Size: n.size, ModificationTime: n.modificationTime, SymlinkTarget: n.symlinkTarget,
+		BaseIdentity: computeBaseIdentity(n.Mode, reference.GetInode(), reference.GetBirthTime()),
 	}
 }
 
-func (t *tree) addBaseInput(input *jobfspb.Entry) {
-	t.baseInputs, t.hasLiveBase = append(t.baseInputs, input), true
+func (t *Tree) addBaseInput(input *jobfspb.Entry) {
+	t.baseInputs, t.HasLiveBase = append(t.baseInputs, input), true
 	t.metadataBytes += dirformat.LinkCostBytes + len(input.Path)
 }
 
 // importLink makes a base link and those above it inputs. version describes what the base has there.
-func (t *tree) importLink(entry *link, version *jobfspb.Entry) {
+func (t *Tree) importLink(entry *Link, version *jobfspb.Entry) {
 	if !entry.isBase {
 		return
 	}
-	t.importDirectory(entry.parent)
+	t.importDirectory(entry.Parent)
 	input := proto.CloneOf(version)
-	input.Path, input.FirstChangeTime = []byte(path.Join(entry.parent.getJobPath(), entry.name)), time.Now().UnixNano()
-	input.SourceSymlinkTarget, input.WasRead = input.SymlinkTarget, entry.child.live.GetWasRead()
-	input.HardLinkKey, input.UnseenLinks = entry.child.live.GetHardLinkKey(), entry.child.live.GetUnseenLinks()
+	input.Path, input.FirstChangeTime = []byte(path.Join(entry.Parent.GetJobPath(), entry.Name)), time.Now().UnixNano()
+	input.SourceSymlinkTarget, input.WasRead = input.SymlinkTarget, entry.Child.live.GetWasRead()
+	input.HardLinkKey, input.UnseenLinks = entry.Child.live.GetHardLinkKey(), entry.Child.live.GetUnseenLinks()
 	if !dirformat.IsRegular(input.Mode) {
 		input.Size = 0
 	}
 	t.addBaseInput(input)
-	entry.isBase, entry.isInput, entry.child.record = false, true, nil
-	t.addWhiteout(entry.parent, &jobfspb.Whiteout{Name: []byte(entry.name), Fingerprints: []uint64{computeVersionFingerprint(input)}})
+	entry.isBase, entry.IsInput, entry.Child.record = false, true, nil
+	t.AddWhiteout(entry.Parent, &jobfspb.Whiteout{Name: []byte(entry.Name), Fingerprints: []uint64{ComputeVersionFingerprint(input)}})
 }
 
-func (t *tree) importDirectory(directory *inode) {
-	if len(directory.links) > 0 {
-		t.importLink(directory.links[0], directory.describeVersion())
+func (t *Tree) importDirectory(directory *Inode) {
+	if len(directory.Links) > 0 {
+		t.importLink(directory.Links[0], directory.describeVersion())
 	}
 }
 
 // importFile detaches node, which is no directory, from the base. A regular file's slot has its contents.
-func (t *tree) importFile(node *inode) {
-	for _, entry := range node.links {
+func (t *Tree) importFile(node *Inode) {
+	for _, entry := range node.Links {
 		t.importLink(entry, node.describeVersion())
 	}
 	node.releaseBaseFile()
 	node.updateLiveState(func(live *jobfspb.LiveState) { live.UsesSlot, live.IsSaved = false, false })
-	node.base = nil
+	node.Base = nil
 }
 
 // beginEntryChange precedes the creation, removal or replacement of name in directory.
-func (t *tree) beginEntryChange(directory *inode, name string) {
-	entry := directory.children.byName[name]
-	if directory.base == nil && (entry == nil || !entry.isBase) {
+func (t *Tree) beginEntryChange(directory *Inode, name string) {
+	entry := directory.Children.ByName[name]
+	if directory.Base == nil && (entry == nil || !entry.isBase) {
 		return
 	}
 	if t.importDirectory(directory); entry != nil {
-		t.importLink(entry, entry.child.describeVersion())
+		t.importLink(entry, entry.Child.describeVersion())
 		if whiteout := entry.buildWhiteout(); whiteout != nil {
-			t.addWhiteout(directory, whiteout)
+			t.AddWhiteout(directory, whiteout)
 		}
-		entry.child.endSharedUse()
+		entry.Child.endSharedUse()
 		t.hideBaseDirectory(entry)
 	}
 }
 
 // hideBaseDirectory precedes the removal or renaming of an imported entry, if that is a directory with a base.
 // The host may have replaced it since the import.
-func (t *tree) hideBaseDirectory(entry *link) {
-	if node := entry.child; node.base == nil || node.children == nil || node.isCreatedDirectory() && node.base.reference.Inode == 0 {
+func (t *Tree) hideBaseDirectory(entry *Link) {
+	if node := entry.Child; node.Base == nil || node.Children == nil || node.IsCreatedDirectory() && node.Base.reference.Inode == 0 {
 		return
 	}
-	fingerprints := []uint64{computeVersionFingerprint(entry.child.describeVersion())}
-	if len(entry.parent.children.whiteouts[entry.name].GetFingerprints()) == 0 && !entry.child.isCreatedDirectory() {
+	fingerprints := []uint64{ComputeVersionFingerprint(entry.Child.describeVersion())}
+	if len(entry.Parent.Children.Whiteouts[entry.Name].GetFingerprints()) == 0 && !entry.Child.IsCreatedDirectory() {
 		fingerprints = append(fingerprints, anyDirectoryFingerprint) // It is inherited, and may be written later.
 	}
-	t.addWhiteout(entry.parent, &jobfspb.Whiteout{Name: []byte(entry.name), Fingerprints: fingerprints})
+	t.AddWhiteout(entry.Parent, &jobfspb.Whiteout{Name: []byte(entry.Name), Fingerprints: fingerprints})
 }
 
 // beginAppends precedes a write with O_APPEND. It matters only if that is the first change of a file from a live base.
-func (n *inode) beginAppends() {
-	if n.version == 0 && len(n.links) == 1 && n.links[0].isInputOfBase() && n.getParent().children.whiteouts[n.links[0].name] != nil {
+func (n *Inode) beginAppends() {
+	if n.Version == 0 && len(n.Links) == 1 && n.Links[0].isInputOfBase() && n.getParent().Children.Whiteouts[n.Links[0].Name] != nil {
 		n.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = new(n.size) })
 	}
 }
 
 // endAppends follows a change of the contents from start on.
-func (n *inode) endAppends(start uint64, isResize bool) {
+func (n *Inode) endAppends(start uint64, isResize bool) {
 	if n.live != nil && n.live.AppendOffset != nil && (isResize || start < *n.live.AppendOffset) {
 		n.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = nil })
 	}
 }
 
-// findLink returns nil if the tree has no such path, and for ".".
-func (t *tree) findLink(jobPath string) (entry *link) {
-	node := t.inodes[rootInode]
+// FindLink returns nil if the tree has no such path, and for ".".
+func (t *Tree) FindLink(jobPath string) (entry *Link) {
+	node := t.Inodes[dirformat.RootInode]
 	for name := range strings.SplitSeq(jobPath, "/") {
-		if node.children == nil || node.children.byName[name] == nil {
+		if node.Children == nil || node.Children.ByName[name] == nil {
 			return nil
 		}
-		entry = node.children.byName[name]
-		node = entry.child
+		entry = node.Children.ByName[name]
+		node = entry.Child
 	}
 	return entry
 }
 
-// findDirectory returns nil unless jobPath is a directory.
-func (t *tree) findDirectory(jobPath string) *inode {
+// FindDirectory returns nil unless jobPath is a directory.
+func (t *Tree) FindDirectory(jobPath string) *Inode {
 	if jobPath == "." {
-		return t.inodes[rootInode]
+		return t.Inodes[dirformat.RootInode]
 	}
-	if entry := t.findLink(jobPath); entry != nil && entry.child.children != nil {
-		return entry.child
+	if entry := t.FindLink(jobPath); entry != nil && entry.Child.Children != nil {
+		return entry.Child
 	}
 	return nil
 }
 
-// addBaseLink adds what the base has at name. It changes no time.
-func (t *tree) addBaseLink(directory *inode, name string, status *livebase.Status) *link {
+// AddBaseLink adds what the base has at name. It changes no time.
+func (t *Tree) AddBaseLink(directory *Inode, name string, status *livebase.Status) *Link {
 	return t.addBaseLinkTo(cmp.Or(t.baseHardLinks[computeHardLinkKey(status)], t.takeLostDirectory(status)), directory, name, status)
 }
 
 // addBaseLinkTo is addBaseLink for node, or for a new inode if that is nil.
-func (t *tree) addBaseLinkTo(node, directory *inode, name string, status *livebase.Status) *link {
+func (t *Tree) addBaseLinkTo(node, directory *Inode, name string, status *livebase.Status) *Link {
 	if node == nil {
 		node = t.createInode(status.Mode, status.SymlinkTarget, 0)
-		node.base = &baseState{}
+		node.Base = &baseState{}
 	}
-	directory.children.lastCookie++
-	entry := &link{parent: directory, child: node, name: name, cookie: directory.children.lastCookie, isBase: true}
+	directory.Children.lastCookie++
+	entry := &Link{Parent: directory, Child: node, Name: name, cookie: directory.Children.lastCookie, isBase: true}
 	t.insertLink(entry)
 	directory.record, node.record = nil, nil
-	if node.base == nil { // The job has changed the file by another name.
+	if node.Base == nil { // The job has changed the file by another name.
 		t.importLink(entry, describeBaseStatus(status))
 	} else {
-		t.applyStatus(node, path.Join(directory.base.getPath(), name), status)
+		t.applyStatus(node, path.Join(directory.Base.getPath(), name), status)
 	}
 	return entry
 }
 
 // removeBaseLink changes no time.
-func (t *tree) removeBaseLink(entry *link) {
-	parent, child := entry.parent, entry.child
+func (t *Tree) removeBaseLink(entry *Link) {
+	parent, child := entry.Parent, entry.Child
 	parentTimes, childTime := [2]int64{parent.modificationTime, parent.changeTime}, child.changeTime
 	t.removeLink(entry, 0)
 	parent.modificationTime, parent.changeTime, child.changeTime = parentTimes[0], parentTimes[1], childTime
 }
 
 // canRepresent reports whether status is a version of the file that n stands for. n has a base.
-func (n *inode) canRepresent(status *livebase.Status) bool {
-	return status != nil && (n.mode^status.Mode)&unix.S_IFMT == 0 && bytes.Equal(n.symlinkTarget, status.SymlinkTarget) &&
-		(n.isIdentifiedByPath() || isSameBaseFile(n.base.reference, status) && (!n.isRunningProgram() || hasVersion(status, n.describeVersion())))
+func (n *Inode) canRepresent(status *livebase.Status) bool {
+	return status != nil && (n.Mode^status.Mode)&unix.S_IFMT == 0 && bytes.Equal(n.symlinkTarget, status.SymlinkTarget) &&
+		(n.isIdentifiedByPath() || livebase.IsSameFile(n.Base.reference, status) && (!n.isRunningProgram() || hasVersion(status, n.describeVersion())))
 }
 
 // isIdentifiedByPath reports whether n is a directory that stands for whichever the base has at its path. It is one
 // with state of the job, or one that this server has not looked up yet.
-func (n *inode) isIdentifiedByPath() bool {
-	return n.children != nil && (!n.isBaseOnly() || n.links[0].baseSequence == 0 || len(n.children.whiteouts) > 0)
+func (n *Inode) isIdentifiedByPath() bool {
+	return n.Children != nil && (!n.isBaseOnly() || n.Links[0].baseSequence == 0 || len(n.Children.Whiteouts) > 0)
 }
 
 // applyStatus gives node the attributes of the base's file at truePath. An imported directory takes only the time of a new change.
-func (t *tree) applyStatus(node *inode, truePath string, status *livebase.Status) {
-	base := node.base
-	if base.reference == nil || base.getPath() != truePath || !isSameBaseFile(base.reference, status) {
+func (t *Tree) applyStatus(node *Inode, truePath string, status *livebase.Status) {
+	base := node.Base
+	if base.reference == nil || base.getPath() != truePath || !livebase.IsSameFile(base.reference, status) {
 		base.reference, base.changeTime = &jobfspb.BaseReference{Path: []byte(truePath), Inode: status.Inode, BirthTime: status.BirthTime}, 0
 		node.record = nil
 	}
 	isChanged := base.changeTime != status.ChangeTime
 	base.linkCount, base.changeTime = status.LinkCount, status.ChangeTime
 	if !node.isBaseOnly() {
-		if hasExplicitTime := (node.version > 0 || node.isCreatedDirectory()) && node.modificationTime != node.changeTime; isChanged && !hasExplicitTime && status.ModificationTime > node.modificationTime {
+		if hasExplicitTime := (node.Version > 0 || node.IsCreatedDirectory()) && node.modificationTime != node.changeTime; isChanged && !hasExplicitTime && status.ModificationTime > node.modificationTime {
 			node.markModified(status.ModificationTime)
 		}
 		return
 	}
-	if !isChanged && node.modificationTime == status.ModificationTime && (node.children != nil || node.size == status.Size) {
+	if !isChanged && node.modificationTime == status.ModificationTime && (node.Children != nil || node.size == status.Size) {
 		return
 	}
 	if node.live.GetIsSaved() && (node.size != status.Size || node.modificationTime != status.ModificationTime) {
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsSaved = false })
 	}
-	if node.children == nil {
+	if node.Children == nil {
 		node.size = status.Size
 	}
-	node.mode, node.groupID, node.record = status.Mode, new(status.GroupID), nil
+	node.Mode, node.groupID, node.record = status.Mode, new(status.GroupID), nil
 	node.accessTime, node.modificationTime, node.changeTime = status.AccessTime, status.ModificationTime, status.ChangeTime
 	if t.setHardLinkKey(node, computeHardLinkKey(status)); node.live.GetHardLinkKey() != 0 {
 		node.updateLiveState(func(live *jobfspb.LiveState) {

@@ -17,7 +17,7 @@ import (
 // output that it rolls back to a list in the tree, and the next output carries that list. It is keyed by path, because a run
 // may rename or remove the directories. See journal/repeated-resumes.md.
 
-func (t *tree) setUndoneChanges(changes []*jobfspb.UndoneChange) {
+func (t *Tree) setUndoneChanges(changes []*jobfspb.UndoneChange) {
 	computeCost := func(changes []*jobfspb.UndoneChange) (byteCount int) {
 		for _, change := range changes {
 			byteCount += dirformat.LinkCostBytes + len(change.Path)
@@ -32,7 +32,7 @@ func (t *tree) setUndoneChanges(changes []*jobfspb.UndoneChange) {
 type undoneChanges map[string]*jobfspb.UndoneChange
 
 // listUndoneChanges returns the undone changes of later, a descendant of t, together with the changes of later itself.
-func (t *tree) listUndoneChanges(later *tree) []*jobfspb.UndoneChange {
+func (t *Tree) listUndoneChanges(later *Tree) []*jobfspb.UndoneChange {
 	changes := undoneChanges{}
 	for _, change := range later.undoneChanges {
 		changes[string(change.Path)] = proto.CloneOf(change)
@@ -42,9 +42,9 @@ func (t *tree) listUndoneChanges(later *tree) []*jobfspb.UndoneChange {
 		inputs[string(input.Path)] = input
 	}
 	for jobPath, input := range inputs {
-		changes.addInput(input, later.findLink(jobPath))
+		changes.addInput(input, later.FindLink(jobPath))
 	}
-	changes.addOutputs(".", t.inodes[rootInode], later.inodes[rootInode])
+	changes.addOutputs(".", t.Inodes[dirformat.RootInode], later.Inodes[dirformat.RootInode])
 	return slices.SortedFunc(maps.Values(changes), func(first, second *jobfspb.UndoneChange) int { return bytes.Compare(first.Path, second.Path) })
 }
 
@@ -56,55 +56,55 @@ func (c undoneChanges) getOrCreate(jobPath string) *jobfspb.UndoneChange {
 }
 
 // addInput records what an output does to input. entry is what the output has at that path, or nil.
-func (c undoneChanges) addInput(input *jobfspb.Entry, entry *link) {
+func (c undoneChanges) addInput(input *jobfspb.Entry, entry *Link) {
 	change := c.getOrCreate(string(input.Path))
-	if change.Input != nil && computeVersionFingerprint(change.Input) != computeVersionFingerprint(input) {
+	if change.Input != nil && ComputeVersionFingerprint(change.Input) != ComputeVersionFingerprint(input) {
 		change.IsAppended, change.UpdatedTimes = false, nil
 	}
 	switch change.Input = input; {
 	case dirformat.IsDirectory(input.Mode):
 		if entry == nil || !entry.isAtInputPath() {
 			// The directory that this or the next output creates there has another identity.
-			change.Outputs = joinWhiteouts(change.Outputs, &jobfspb.Whiteout{Name: []byte(path.Base(string(input.Path))), Fingerprints: []uint64{anyDirectoryFingerprint}})
+			change.Outputs = JoinWhiteouts(change.Outputs, &jobfspb.Whiteout{Name: []byte(path.Base(string(input.Path))), Fingerprints: []uint64{anyDirectoryFingerprint}})
 		}
-	case entry == nil || entry.isBase || entry.child.children != nil:
+	case entry == nil || entry.isBase || entry.Child.Children != nil:
 		change.IsRemoved = true
 	case !dirformat.IsRegular(input.Mode):
 		change.IsRemoved = change.IsRemoved || !entry.isAtInputPath() // Without RENAME_EXCHANGE, a replacement begins with a removal.
 	case !entry.isAtInputPath():
-	case entry.child.hasOnlyAppends():
+	case entry.Child.hasOnlyAppends():
 		change.IsAppended = true
-	case entry.child.version == 0 && !slices.Contains(change.UpdatedTimes, entry.child.modificationTime):
-		change.UpdatedTimes = append(change.UpdatedTimes, entry.child.modificationTime)
+	case entry.Child.Version == 0 && !slices.Contains(change.UpdatedTimes, entry.Child.modificationTime):
+		change.UpdatedTimes = append(change.UpdatedTimes, entry.Child.modificationTime)
 	}
 }
 
 // addOutputs records the entries of later, an output's directory at jobPath, that could appear in a live base.
 // current is the resumed job's own directory at that path, or nil.
-func (c undoneChanges) addOutputs(jobPath string, current, later *inode) {
-	isLive := current == nil || current.base != nil
+func (c undoneChanges) addOutputs(jobPath string, current, later *Inode) {
+	isLive := current == nil || current.Base != nil
 	addWhiteout := func(name string, whiteout *jobfspb.Whiteout) {
 		if whiteout.Name = []byte(name); isLive {
 			change := c.getOrCreate(path.Join(jobPath, name))
-			change.Outputs = joinWhiteouts(change.Outputs, whiteout)
+			change.Outputs = JoinWhiteouts(change.Outputs, whiteout)
 		}
 	}
-	for name, entry := range later.children.byName {
-		var own *inode
-		if current != nil && current.children.byName[name] != nil && !current.children.byName[name].isBase {
-			own = current.children.byName[name].child
+	for name, entry := range later.Children.ByName {
+		var own *Inode
+		if current != nil && current.Children.ByName[name] != nil && !current.Children.ByName[name].isBase {
+			own = current.Children.ByName[name].Child
 		}
-		node, entryPath := entry.child, path.Join(jobPath, name)
+		node, entryPath := entry.Child, path.Join(jobPath, name)
 		switch times := node.live.GetSavedTimes(); {
 		case entry.isBase:
-		case node.children == nil && !entry.isInput && node.hasOnlyAppends():
+		case node.Children == nil && !entry.IsInput && node.hasOnlyAppends():
 			// The file is written in place, and other jobs may append to it, so it may have any later time.
 			addWhiteout(name, &jobfspb.Whiteout{OwnTimes: &jobfspb.TimeRange{First: times.GetFirst(), Last: math.MaxInt64}})
-		case node.children == nil:
+		case node.Children == nil:
 			if times != nil && (own == nil || !proto.Equal(own.live.GetSavedTimes(), times)) {
 				addWhiteout(name, &jobfspb.Whiteout{OwnTimes: times})
 			}
-		case own != nil && own.children != nil:
+		case own != nil && own.Children != nil:
 			c.addOutputs(entryPath, own, node)
 		case isLive && own == nil && dirformat.IsDirectory(c[entryPath].GetInput().GetMode()):
 			c.addOutputs(entryPath, nil, node)
@@ -118,7 +118,7 @@ func (c undoneChanges) addOutputs(jobPath string, current, later *inode) {
 			addWhiteout(name, &jobfspb.Whiteout{Fingerprints: []uint64{anyDirectoryFingerprint}, Children: sortWhiteouts(whiteouts)})
 		}
 	}
-	for name, whiteout := range later.children.whiteouts {
+	for name, whiteout := range later.Children.Whiteouts {
 		if own := selectOwnTimes(whiteout); own != nil {
 			addWhiteout(name, own)
 		}
@@ -136,9 +136,9 @@ func selectOwnTimes(whiteout *jobfspb.Whiteout) *jobfspb.Whiteout {
 	return omitEmptyWhiteout(selected)
 }
 
-func (n *inode) hasOnlyAppends() bool { return n.live != nil && n.live.AppendOffset != nil }
+func (n *Inode) hasOnlyAppends() bool { return n.live != nil && n.live.AppendOffset != nil }
 
 // isAtInputPath reports whether l is an input of which no ancestor has been renamed.
-func (l *link) isAtInputPath() bool {
-	return l.isInput && (l.isInputOfBase() || len(l.parent.links) == 0 || l.parent.links[0].isAtInputPath())
+func (l *Link) isAtInputPath() bool {
+	return l.IsInput && (l.isInputOfBase() || len(l.Parent.Links) == 0 || l.Parent.Links[0].isAtInputPath())
 }

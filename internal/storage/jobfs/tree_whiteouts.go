@@ -11,26 +11,26 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 )
 
-// addWhiteout extends the whiteout that directory has for the same name.
-func (t *tree) addWhiteout(directory *inode, added *jobfspb.Whiteout) {
-	children, name := directory.children, string(added.Name)
-	if children.whiteouts == nil {
-		children.whiteouts = map[string]*jobfspb.Whiteout{}
+// AddWhiteout extends the whiteout that directory has for the same name.
+func (t *Tree) AddWhiteout(directory *Inode, added *jobfspb.Whiteout) {
+	children, name := directory.Children, string(added.Name)
+	if children.Whiteouts == nil {
+		children.Whiteouts = map[string]*jobfspb.Whiteout{}
 	}
-	joined := joinWhiteouts(children.whiteouts[name], added)
-	t.metadataBytes += computeWhiteoutCost(joined) - computeWhiteoutCost(children.whiteouts[name])
-	children.whiteouts[name], directory.record = joined, nil
+	joined := JoinWhiteouts(children.Whiteouts[name], added)
+	t.metadataBytes += computeWhiteoutCost(joined) - computeWhiteoutCost(children.Whiteouts[name])
+	children.Whiteouts[name], directory.record = joined, nil
 }
 
-func (t *tree) removeWhiteout(directory *inode, name string) {
-	t.metadataBytes -= computeWhiteoutCost(directory.children.whiteouts[name])
-	delete(directory.children.whiteouts, name)
+func (t *Tree) removeWhiteout(directory *Inode, name string) {
+	t.metadataBytes -= computeWhiteoutCost(directory.Children.Whiteouts[name])
+	delete(directory.Children.Whiteouts, name)
 	directory.record = nil
 }
 
-func (t *tree) clearWhiteouts(node *inode) {
-	if node.children != nil {
-		for name := range node.children.whiteouts {
+func (t *Tree) clearWhiteouts(node *Inode) {
+	if node.Children != nil {
+		for name := range node.Children.Whiteouts {
 			t.removeWhiteout(node, name)
 		}
 	}
@@ -48,8 +48,8 @@ func computeWhiteoutCost(whiteout *jobfspb.Whiteout) int {
 	return byteCount
 }
 
-// joinWhiteouts returns one that hides what either does. Both may be nil.
-func joinWhiteouts(a, b *jobfspb.Whiteout) *jobfspb.Whiteout {
+// JoinWhiteouts returns one that hides what either does. Both may be nil.
+func JoinWhiteouts(a, b *jobfspb.Whiteout) *jobfspb.Whiteout {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
@@ -61,7 +61,7 @@ func joinWhiteouts(a, b *jobfspb.Whiteout) *jobfspb.Whiteout {
 func joinWhiteoutLists(a, b []*jobfspb.Whiteout) []*jobfspb.Whiteout {
 	byName := map[string]*jobfspb.Whiteout{}
 	for _, whiteout := range slices.Concat(a, b) {
-		byName[string(whiteout.Name)] = joinWhiteouts(byName[string(whiteout.Name)], whiteout)
+		byName[string(whiteout.Name)] = JoinWhiteouts(byName[string(whiteout.Name)], whiteout)
 	}
 	return sortWhiteouts(byName)
 }
@@ -74,8 +74,8 @@ func sortWhiteouts(byName map[string]*jobfspb.Whiteout) (sorted []*jobfspb.White
 }
 
 // isWhitedOut reports whether the job must not see status at name in directory n.
-func (n *inode) isWhitedOut(name string, status *livebase.Status) bool {
-	whiteout := n.children.whiteouts[name]
+func (n *Inode) isWhitedOut(name string, status *livebase.Status) bool {
+	whiteout := n.Children.Whiteouts[name]
 	if whiteout == nil {
 		return false
 	}
@@ -88,25 +88,25 @@ func (n *inode) isWhitedOut(name string, status *livebase.Status) bool {
 			return true
 		}
 	}
-	return slices.Contains(whiteout.Fingerprints, computeVersionFingerprint(describeBaseStatus(status))) ||
+	return slices.Contains(whiteout.Fingerprints, ComputeVersionFingerprint(describeBaseStatus(status))) ||
 		dirformat.IsDirectory(status.Mode) && slices.Contains(whiteout.Fingerprints, anyDirectoryFingerprint)
 }
 
 // buildWhiteout returns the whiteout for what the job's output may have made of l, and for what a directory hides. It is nil if there is nothing to hide.
-func (l *link) buildWhiteout() *jobfspb.Whiteout {
-	node, whiteout := l.child, &jobfspb.Whiteout{Name: []byte(l.name)}
-	if node.children == nil {
+func (l *Link) buildWhiteout() *jobfspb.Whiteout {
+	node, whiteout := l.Child, &jobfspb.Whiteout{Name: []byte(l.Name)}
+	if node.Children == nil {
 		whiteout.OwnTimes = node.live.GetSavedTimes()
 	} else {
 		var children []*jobfspb.Whiteout
-		for entry := range node.children.iterateAfter(0) {
+		for entry := range node.Children.iterateAfter(0) {
 			if child := entry.buildWhiteout(); child != nil {
 				children = append(children, child)
 			}
 		}
 		// An output writes into the directory that the base already has, so a later one is someone else's.
-		if whiteout.Children = joinWhiteoutLists(sortWhiteouts(node.children.whiteouts), children); node.isCreatedDirectory() && node.base.getReference().GetInode() != 0 {
-			whiteout.Fingerprints = []uint64{computeVersionFingerprint(node.describeVersion())}
+		if whiteout.Children = joinWhiteoutLists(sortWhiteouts(node.Children.Whiteouts), children); node.IsCreatedDirectory() && node.Base.getReference().GetInode() != 0 {
+			whiteout.Fingerprints = []uint64{ComputeVersionFingerprint(node.describeVersion())}
 		} else if node.live.GetSavedTimes() != nil {
 			whiteout.Fingerprints = []uint64{anyDirectoryFingerprint}
 		}
