@@ -48,9 +48,9 @@ type follower struct {
 	backlog []pageSet
 	sent    pageSet
 	// recent holds the polls of the last followWindow. It is empty before the first.
-	recent               []followProgress
-	startTime, sweepTime time.Time
-	hasEnded             bool
+	recent                          []followProgress
+	startTime, sweepTime, batchTime time.Time
+	hasEnded                        bool
 }
 
 func newFollower(tracker *Tracker, changing pageSet, freeze FreezeFunc) *follower {
@@ -69,9 +69,13 @@ func (f *follower) waitForBatch(ctx context.Context, maxBytes uint64) (batch pag
 		if f.hasEnded = f.isFinished(now) || ctx.Err() != nil; f.hasEnded {
 			break
 		}
-		batch, err := f.takeBatch(ctx, maxBytes)
-		if f.hasEnded = err != nil; len(batch) > 0 {
-			return batch
+		// Each batch stops the process for a moment.
+		if now.Sub(f.batchTime) >= feedInterval || len(f.unswept) == 0 {
+			batch, err := f.takeBatch(ctx, maxBytes)
+			if f.hasEnded = err != nil; len(batch) > 0 {
+				f.batchTime = now
+				return batch
+			}
 		}
 		time.Sleep(followPollInterval)
 	}
