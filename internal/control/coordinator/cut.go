@@ -329,8 +329,12 @@ func (t *cut) abort(c *Coordinator, cause error) {
 	}
 	var retried []Task
 	isPermanent := c.job.Spec.IsBatch() && stepfailure.Classify(cause, workerpb.Transient).Kind == workerpb.Fatal
+	// The leader plans no cut while ranks move off a faulty disk, however long that takes.
+	isWaitingForMove := errors.Is(cause, ErrRefused) && c.migration != nil
 	for _, task := range t.tasks {
-		task.attemptCount++
+		if !isWaitingForMove {
+			task.attemptCount++
+		}
 		if task.attemptCount < maxTaskAttemptCount && !isPermanent {
 			retried = append(retried, task)
 		} else {

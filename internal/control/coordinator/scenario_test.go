@@ -40,6 +40,7 @@ import (
 //	advance DURATION waiting=(a) finished=(b) the ranks on these hosts have these wait states, and the others complete calls
 //	run ... stall-timeout=SECONDS             the job has this stall timeout
 //	advance DURATION publication=DEMAND       the hosts report this demand, "changed" or "awaited"
+//	advance DURATION held-output              the hosts report that a client waits for a commit
 //	published checkpoint=ID                   the leader reports that this checkpoint is published
 //	stall                                     print the stall in the job's progress, and the time lost to stalls
 //	outage                                    print the outage in the job's progress, and the time lost to outages
