@@ -36,7 +36,11 @@ type options struct {
 	// stepCount is the length of every complete run. If it is 0, the first run determines it.
 	stepCount int
 	// referenceDuration is the length of a run in the mode "quiet".
-	referenceDuration    time.Duration
+	referenceDuration time.Duration
+	// baselineDuration, if not 0, is the length of a run of plain MPI under calibrated noise.
+	baselineDuration time.Duration
+	// tablePath, if not empty, is the CSV file to which each run adds a row.
+	tablePath            string
 	fileSizes            string
 	failsDuringSave      bool
 	agentFlags, runFlags []string
@@ -84,6 +88,8 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.StringVar(&o.results, "results", "build/night", "`directory` for logs, events and step times")
 	flags.Uint64Var(&o.seed, "seed", 1, "seed of the noise and the failure")
 	flags.DurationVar(&o.referenceDuration, "reference-duration", 20*time.Second, "length of each run in the mode quiet")
+	flags.DurationVar(&o.baselineDuration, "baseline-duration", 0, "end plain MPI under calibrated noise after this long, and compress the noise of --duration into it")
+	flags.StringVar(&o.tablePath, "table", "", "append a row for each run to this CSV `file`, which ./bench/plot reads")
 	flags.DurationVar(&o.episodeDuration, "episode-duration", 30*time.Second, "median length of an episode of calibrated noise")
 	flags.IntVar(&o.stepCount, "steps", 0, "`number` of steps (default: as many as plain MPI takes in --duration)")
 	flags.BoolVar(&o.failsDuringSave, "fail-during-save", false, "delay the failure until a checkpoint is being saved")
@@ -121,7 +127,13 @@ func parseOptions(arguments []string) (o options, err error) {
 	if o.runs, err = parseRuns(*runList, *gang, o.workload); err != nil {
 		return o, err
 	}
-	for _, path := range []*string{&o.model, &o.dataDirectory, &o.results} {
+	for index := range o.runs {
+		o.runs[index].limitDuration(o.referenceDuration, o.baselineDuration)
+	}
+	for _, path := range []*string{&o.model, &o.dataDirectory, &o.results, &o.tablePath} {
+		if *path == "" {
+			continue
+		}
 		if *path, err = filepath.Abs(*path); err != nil {
 			return o, err
 		}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
@@ -44,6 +45,28 @@ type mode struct {
 	hasStaticCPUSets         bool
 	// noiseCoverage is that of calibratedNoise.
 	noiseCoverage float64
+	// level is the noise level as given, or "".
+	level string
+	// maxDuration ends a run with isTruncated.
+	maxDuration time.Duration
+}
+
+func (m *mode) limitDuration(referenceDuration, baselineDuration time.Duration) {
+	if m.isTruncated {
+		m.maxDuration = referenceDuration
+	} else if m.isPlainMPI && m.noise == calibratedNoise && baselineDuration > 0 {
+		m.isTruncated, m.maxDuration = true, baselineDuration
+	}
+}
+
+func (m mode) getSystem() string {
+	switch {
+	case m.hasStaticCPUSets:
+		return harness.SystemCPUSets
+	case m.isPlainMPI:
+		return harness.SystemPlainMPI
+	}
+	return harness.SystemGang
 }
 
 // isReference excludes calibrated noise, which leaves too few quiet steps to average a moving imbalance.
@@ -83,7 +106,7 @@ func parseMode(text string, w workload) (mode, error) {
 	if isInRange := coverage >= 0.01 && coverage <= 1; !isInRange {
 		return mode{}, fmt.Errorf("--runs has the noise level %q, expected light, heavy or a number from 0.01 to 1", level)
 	}
-	selected.noise, selected.noiseCoverage = calibratedNoise, coverage
+	selected.noise, selected.noiseCoverage, selected.level = calibratedNoise, coverage, level
 	return selected, nil
 }
 

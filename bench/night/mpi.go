@@ -104,7 +104,7 @@ func (j plainJob) waitForText(output *jobOutput, text string) error {
 // waitForPlainJobs does not wait for MPI_Finalize, in which MPICH 4.0 can hang over TCP.
 func (n *node) waitForPlainJobs(ctx context.Context, run runSpec, jobs []plainJob) (results []jobResult, err error) {
 	if run.isTruncated && len(jobs) > 0 {
-		harness.SleepUntil(ctx, time.Now().Add(n.referenceDuration))
+		harness.SleepUntil(ctx, time.Now().Add(run.maxDuration))
 	}
 	for index, job := range jobs {
 		if run.isTruncated {

@@ -74,10 +74,13 @@ func (n *node) runSeries(ctx context.Context, s *series) error {
 			return fmt.Errorf("run %s: %w", run.name, err)
 		}
 	}
-	if n.isControl() {
-		s.printSummary()
+	if !n.isControl() {
+		return nil
 	}
-	return nil
+	if s.printSummary(); n.tablePath == "" {
+		return nil
+	}
+	return s.appendToTable(n.tablePath, n.seed)
 }
 
 func (n *node) agreeOnStepCount(quiet runResult) (err error) {

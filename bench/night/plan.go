@@ -32,6 +32,11 @@ func (o options) listEpisodes(m mode) []episode {
 func (o options) planEpisodes(m mode) []episode {
 	switch m.noise {
 	case calibratedNoise:
+		if m.isTruncated {
+			// Plain MPI has no remedy, so its speed within an episode does not depend on the episode's length.
+			scale := m.maxDuration.Seconds() / o.duration.Seconds()
+			return o.newNight().DrawCalibratedEpisodes(m.noiseCoverage, time.Duration(scale*float64(o.episodeDuration)), m.maxDuration)
+		}
 		return o.newNight().DrawCalibratedEpisodes(m.noiseCoverage, o.episodeDuration, horizonFactor*o.duration)
 	case nightNoise:
 		return removeOverlaps(o.newNight().DrawEpisodes(horizonFactor * o.duration))

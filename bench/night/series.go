@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"os"
@@ -85,28 +86,51 @@ func (s *series) getReferenceSeconds(runIndex int) float64 {
 	return computeMean(means)
 }
 
+// runSummary holds the means over a run's jobs. A value that the run lacks is NaN.
+type runSummary struct {
+	quietSeconds, quietRatio, disturbedRatio, goodput, worstGoodput, reported, analytics float64
+}
+
+func (s *series) summarizeRun(runIndex int) runSummary {
+	var quietSeconds, disturbedRatios, goodputs, reported []float64
+	run, referenceSeconds := s.runs[runIndex], s.getReferenceSeconds(runIndex)
+	for _, job := range run.jobs {
+		quiet := s.getQuietSeconds(runIndex, job)
+		if run.isReference() {
+			referenceSeconds = quiet
+		}
+		quietSeconds, reported = append(quietSeconds, quiet), append(reported, job.status.Goodput)
+		disturbedRatios, goodputs = append(disturbedRatios, quiet/job.steps.GetMeanSeconds()), append(goodputs, referenceSeconds/job.steps.GetMeanSeconds())
+	}
+	if run.isPlainMPI {
+		reported = nil
+	}
+	return runSummary{
+		quietSeconds: computeMean(quietSeconds), quietRatio: referenceSeconds / computeMean(quietSeconds), disturbedRatio: computeMean(disturbedRatios),
+		goodput: computeMean(goodputs), worstGoodput: harness.GetQuantile(goodputs, 0), reported: computeMean(reported), analytics: run.computeAnalyticsShare(),
+	}
+}
+
+// appendToTable adds a row for each run but the first, which only warms the machine up.
+func (s *series) appendToTable(path string, seed uint64) error {
+	var rows []harness.NoiseResult
+	for runIndex, run := range s.runs[1:] {
+		summary := s.summarizeRun(1 + runIndex)
+		rows = append(rows, harness.NoiseResult{
+			System: run.getSystem(), Level: cmp.Or(run.level, "none"), Seed: seed, QuietMilliseconds: 1000 * summary.quietSeconds,
+			DisturbedRatio: summary.disturbedRatio, Reported: summary.reported, Analytics: summary.analytics,
+		})
+	}
+	return harness.AppendNoiseResults(path, rows)
+}
+
 func (s *series) printSummary() {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nRUN\tQUIET STEP (ms)\tQUIET RATIO\tDISTURBED RATIO\tGOODPUT\tWORST JOB\tREPORTED\tANALYTICS")
 	for runIndex, run := range s.runs {
-		var quietSeconds, disturbedRatios, goodputs, reported []float64
-		referenceSeconds := s.getReferenceSeconds(runIndex)
-		for _, job := range run.jobs {
-			quiet := s.getQuietSeconds(runIndex, job)
-			if run.isReference() {
-				referenceSeconds = quiet
-			}
-			quietSeconds, reported = append(quietSeconds, quiet), append(reported, job.status.Goodput)
-			disturbedRatios, goodputs = append(disturbedRatios, quiet/job.steps.GetMeanSeconds()), append(goodputs, referenceSeconds/job.steps.GetMeanSeconds())
-		}
-		if run.isPlainMPI {
-			reported = nil
-		}
-		fmt.Fprintf(table, "%s\t%.1f", run.name, 1000*computeMean(quietSeconds))
-		for _, ratio := range []float64{
-			referenceSeconds / computeMean(quietSeconds), computeMean(disturbedRatios), computeMean(goodputs), harness.GetQuantile(goodputs, 0),
-			computeMean(reported), run.computeAnalyticsShare(),
-		} {
+		summary := s.summarizeRun(runIndex)
+		fmt.Fprintf(table, "%s\t%.1f", run.name, 1000*summary.quietSeconds)
+		for _, ratio := range []float64{summary.quietRatio, summary.disturbedRatio, summary.goodput, summary.worstGoodput, summary.reported, summary.analytics} {
 			fmt.Fprint(table, "\t", formatRatio(ratio))
 		}
 		fmt.Fprintln(table)
@@ -114,7 +138,7 @@ func (s *series) printSummary() {
 	table.Flush()
 	for runIndex, run := range s.runs {
 		for jobIndex, job := range run.jobs {
-			if !run.isTruncated {
+			if !run.isTruncated || run.noise != noNoise {
 				fmt.Printf("%s, job %d, seconds lost: %s\n", run.name, jobIndex, formatBreakdown(run.computeBreakdown(job, s.getQuietSeconds(runIndex, job))))
 			}
 		}
