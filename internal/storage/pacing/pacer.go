@@ -137,6 +137,7 @@ func (p *Pacer) grantChunksLocked(now time.Time) time.Duration {
 			return pollInterval
 		case f.transfer.GetClass() == Urgent:
 			p.preemptionEnd = now.Add(preemptionTime)
+			f.path.addUrgentBytes(now, f.remainingBytes)
 			p.grantLocked(now, f, grant{byteCount: f.remainingBytes})
 		case now.Before(p.sendTime):
 			p.limitTime = now
@@ -202,7 +203,9 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 			busyBytes[f.path] = f.path.countBusyBytes(now)
 		}
 		windowBytes := f.path.computeWindowBytes(rate/float64(max(p.probedPathCount, 1)), p.keepsToPhasesLocked(now, f))
-		if f.transfer.GetClass() == Urgent || now.Before(p.preemptionEnd) {
+		if f.transfer.GetClass() == Urgent {
+			windowBytes = f.path.computeUrgentWindowBytes(now)
+		} else if now.Before(p.preemptionEnd) {
 			windowBytes = fullWindowBytes
 		} else if rate > p.controller.rate || f.transfer.computeFloorRate(now) > 0 {
 			windowBytes = fullWindowBytes / max(p.probedPathCount, 1)

@@ -3,6 +3,7 @@ package pacing
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -14,6 +15,10 @@ const (
 	// fullWindowBytes is for urgent and late transfers. It fills a link, also across a queue that other
 	// traffic keeps full. More would only overflow the queue, and heartbeats would be lost.
 	fullWindowBytes = 4 << 20
+	// Above that, an urgent transfer may have urgentWindowTime of its recent rate in flight. The window includes the
+	// frames that wait for a CPU, which on a noisy host takes longer than the round trip. See journal/direct-moves.md.
+	urgentWindowTime = 20 * time.Millisecond
+	urgentRateTime   = 200 * time.Millisecond
 	// stallTime is how long a socket that gets no acknowledgments holds its part of the window.
 	stallTime = time.Second
 
@@ -44,6 +49,21 @@ type path struct {
 	grantTime     time.Time
 	isProbed      bool
 	preemptionEnd time.Time
+	// urgentBytes is the sum of the urgent grants as of urgentTime, decayed with the time constant urgentRateTime.
+	urgentBytes float64
+	urgentTime  time.Time
+}
+
+func (p *path) getUrgentBytes(now time.Time) float64 {
+	return p.urgentBytes * math.Exp(-now.Sub(p.urgentTime).Seconds()/urgentRateTime.Seconds())
+}
+
+func (p *path) addUrgentBytes(now time.Time, byteCount int) {
+	p.urgentBytes, p.urgentTime = p.getUrgentBytes(now)+float64(byteCount), now
+}
+
+func (p *path) computeUrgentWindowBytes(now time.Time) int {
+	return max(fullWindowBytes, int(p.getUrgentBytes(now)*urgentWindowTime.Seconds()/urgentRateTime.Seconds()))
 }
 
 func (p *Pacer) getPathLocked(address string) *path {
