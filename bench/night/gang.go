@@ -152,7 +152,7 @@ func (g *gangNode) createSchedule(ctx context.Context, outputs []*jobOutput, res
 
 func (g *gangNode) runLoad(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
 	if !e.IsCommodity {
-		return load.Run(ctx)
+		return load.RunApart(ctx)
 	}
 	result, err := g.client.RunBatch(ctx, getHostName(g.nodeIndex), load)
 	if err != nil && ctx.Err() == nil {

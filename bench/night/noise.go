@@ -44,7 +44,7 @@ type episodeResult struct {
 type loadRunner func(context.Context, episode, harness.Load) (harness.LoadResult, error)
 
 func runOutsideLoad(ctx context.Context, _ episode, load harness.Load) (harness.LoadResult, error) {
-	return load.Run(ctx)
+	return load.RunApart(ctx)
 }
 
 // runLoadInStaticCPUSets confines a batch job to the CPUs after the ranks' slots, or to the last CPU if there are none.
@@ -53,7 +53,7 @@ func (n *node) runLoadInStaticCPUSets(ctx context.Context, e episode, load harne
 		cpus := n.cpus[min(n.countRanksPerHost(), len(n.cpus)-1):]
 		load.CPU, load.OtherCPUs, load.AllowedCPUs = cpus[0], cpus, cpus
 	}
-	return load.Run(ctx)
+	return load.RunApart(ctx)
 }
 
 // noise runs the episodes of this node.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"time"
@@ -116,6 +117,24 @@ func (l Load) Run(ctx context.Context) (result LoadResult, err error) {
 		result.ReceivedSeconds += duration.Seconds() / float64(len(cpus))
 	}
 	result.RequestedSeconds = l.GetShare() * time.Since(result.Start).Seconds()
+	return result, err
+}
+
+// RunApart is Run, but real-time load gets a process of its own that never collects garbage, and has no result. In
+// the caller's process, its threads could spin in the Go runtime for ever, on all CPUs, for one of normal priority.
+func (l Load) RunApart(ctx context.Context) (result LoadResult, err error) {
+	if !l.isRealTime() {
+		return l.Run(ctx)
+	}
+	description, err := json.Marshal(l)
+	if err != nil {
+		return result, err
+	}
+	command := exec.CommandContext(ctx, "/proc/self/exe", loadArgument, string(description))
+	command.Env = append(os.Environ(), "GOGC=off", "GODEBUG=asyncpreemptoff=1", fmt.Sprint("GOMAXPROCS=", 2*runtime.NumCPU()))
+	if _, err = runCommand(command); ctx.Err() != nil {
+		return result, nil
+	}
 	return result, err
 }
 
