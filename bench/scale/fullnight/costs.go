@@ -17,11 +17,14 @@ type costs struct {
 	saveSlowdown float64
 
 	repinPause, throttleDelay time.Duration
+	// neighborMoveTime is 0 if batch jobs never move.
+	neighborMoveTime time.Duration
 
 	probeTime, movePause time.Duration
 	blackoutFactor       float64
 
 	detectionTime, restartPause, loadPerGiB time.Duration
+	outagePause, grayDetectionTime          time.Duration
 }
 
 var defaultCosts = costs{
@@ -29,6 +32,7 @@ var defaultCosts = costs{
 	repinPause: 50 * time.Millisecond, throttleDelay: 100 * time.Millisecond,
 	probeTime: 300 * time.Millisecond, movePause: 100 * time.Millisecond, blackoutFactor: 1.2,
 	detectionTime: 3 * time.Second, restartPause: 500 * time.Millisecond, loadPerGiB: 350 * time.Millisecond,
+	outagePause: 1500 * time.Millisecond, grayDetectionTime: 10 * time.Second, neighborMoveTime: 5 * time.Second,
 }
 
 func (c *costs) addFlags(flags *pflag.FlagSet) {
@@ -41,7 +45,10 @@ func (c *costs) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.probeTime, "probe-time", c.probeTime, "time in which a move measures its cost, before it copies")
 	flags.DurationVar(&c.movePause, "move-pause", c.movePause, "blackout of a move that copies nothing")
 	flags.Float64Var(&c.blackoutFactor, "blackout-factor", c.blackoutFactor, "further blackout, as a multiple of the changing bytes' time on the link")
-	flags.DurationVar(&c.detectionTime, "detection-time", c.detectionTime, "time until a silent host counts as failed")
+	flags.DurationVar(&c.detectionTime, "detection-time", c.detectionTime, "least time until a silent host counts as failed")
+	flags.DurationVar(&c.outagePause, "outage-pause", c.outagePause, "job time lost to an outage beyond its length")
+	flags.DurationVar(&c.grayDetectionTime, "gray-detection-time", c.grayDetectionTime, "job time lost until a lossy link or a hung disk is named")
+	flags.DurationVar(&c.neighborMoveTime, "neighbor-move-time", c.neighborMoveTime, "time from a throttle until its batch job has left the host; 0 keeps it there")
 	flags.DurationVar(&c.restartPause, "restart-pause", c.restartPause, "time from then until the next step, besides reading and loading")
 	flags.DurationVar(&c.loadPerGiB, "load-per-gib", c.loadPerGiB, "time to load each GiB of one rank, if no disk or link is slower")
 }

@@ -117,6 +117,16 @@ func (h *host) hasCommodityWork() bool {
 	return slices.ContainsFunc(h.current, func(e episode) bool { return e.IsCommodity })
 }
 
+// removeCommodityWork moves the batch jobs to a host without ranks, and returns the time for which they run on there.
+func (h *host) removeCommodityWork(now time.Duration) (remainingTime time.Duration) {
+	for index := range h.current {
+		if e := &h.current[index]; e.IsCommodity && e.End > now {
+			remainingTime, e.End = max(remainingTime, e.End-now), now
+		}
+	}
+	return remainingTime
+}
+
 // throttle applies an action to the one batch job, whose demand is one CPU.
 func (h *host) throttle(now, delay time.Duration, action straggler.Action) {
 	if h.throttleEnd <= now {

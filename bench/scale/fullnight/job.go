@@ -29,6 +29,7 @@ const (
 	lossRepin
 	lossMigration
 	lossRestart
+	lossFault
 	lossCount
 )
 

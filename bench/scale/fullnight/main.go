@@ -16,6 +16,7 @@ type settings struct {
 	costs
 	seed                                                  uint64
 	hostCount, slotCount, jobCount, rankCount, crashCount int
+	outageCount, grayFailureCount                         int
 	duration, interval, episodeGap                        time.Duration
 	rankBytes, dirtyShare                                 float64
 	linkBytesPerSecond, diskBytesPerSecond                float64
@@ -44,6 +45,8 @@ func main() {
 	flags.IntVar(&s.jobCount, "jobs", 40, "number of jobs")
 	flags.IntVar(&s.rankCount, "ranks", 256, "ranks of each job")
 	flags.IntVar(&s.crashCount, "crashes", 3, "number of host crashes")
+	flags.IntVar(&s.outageCount, "outages", 20, "number of times that a host is cut off, mostly for seconds")
+	flags.IntVar(&s.grayFailureCount, "gray-failures", 3, "number of lossy links and hung disks")
 	flags.DurationVar(&s.duration, "duration", 10*time.Hour, "undisturbed running time of each job")
 	flags.DurationVar(&s.interval, "interval", 10*time.Minute, "checkpoint interval")
 	flags.DurationVar(&s.episodeGap, "episode-gap", 40*time.Minute, "mean time between noise episodes, for each job")
@@ -78,8 +81,8 @@ func (n *night) printReport() {
 		}
 	}
 	fmt.Printf("modelled goodput: mean %.4f, worst job %.4f\n", meanGoodput, slices.Min(goodputs))
-	fmt.Printf("lost time: noise %.2f%%, pauses of cuts %.2f%%, saves and pre-copies %.2f%%, holds %.2f%%, re-pins %.2f%%, blackouts %.2f%%, restarts %.2f%%\n",
-		losses[lossNoise], losses[lossCut], losses[lossTransfer], losses[lossHold], losses[lossRepin], losses[lossMigration], losses[lossRestart])
+	fmt.Printf("lost time: noise %.2f%%, pauses of cuts %.2f%%, saves and pre-copies %.2f%%, holds %.2f%%, re-pins %.2f%%, blackouts %.2f%%, restarts %.2f%%, outages and gray failures %.2f%%\n",
+		losses[lossNoise], losses[lossCut], losses[lossTransfer], losses[lossHold], losses[lossRepin], losses[lossMigration], losses[lossRestart], losses[lossFault])
 	fmt.Printf("%d cuts, %d re-pins, %d migrations and %d aborted ones, %d restarts; the batch jobs got %.0f%% of their demand\n",
 		n.cutCount, n.repinCount, n.migrationCount, n.abortedMigrationCount, n.restartCount, 100*(1-n.throttledTime.Seconds()/max(1, n.commodityTime.Seconds())))
 	fmt.Printf("busiest host in one interval: disk %.0f MB/s, link in %.0f MB/s, link out %.0f MB/s\n",

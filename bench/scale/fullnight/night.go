@@ -25,7 +25,7 @@ type night struct {
 	hosts       []*host
 	hostsByName map[string]*host
 	jobs        []*job
-	crashes     []nightplan.Crash
+	faults      []fault
 	failures    scheduler.FailureHistory
 
 	cutCount, repinCount, migrationCount, abortedMigrationCount, restartCount int
@@ -77,7 +77,7 @@ func (n *night) drawPlan() {
 	}
 	addHosts(n.hosts)
 	n.addEpisodes(hosts, plan.DrawEpisodes(2*n.duration))
-	n.crashes = plan.DrawCrashes(n.crashCount, n.duration)
+	n.faults = n.drawFaults(plan)
 }
 
 func (n *night) getCapacity() scheduler.Resources {
@@ -99,11 +99,11 @@ func (n *night) run() error {
 			n.updateHosts()
 			running = n.listRunningJobs()
 		}
-		for _, crash := range n.crashes {
-			if crash.Time.Truncate(tick) != n.now {
+		for _, f := range n.faults {
+			if f.Time.Truncate(tick) != n.now {
 				continue
 			}
-			if err := n.crashHost(n.jobs[crash.JobIndex].ranks[crash.RankIndex].host, running); err != nil {
+			if err := n.applyFault(f, running); err != nil {
 				return err
 			}
 		}
@@ -119,6 +119,9 @@ func (n *night) run() error {
 func (n *night) updateHosts() {
 	n.failures.ObservedTime = n.now
 	for _, h := range n.hosts {
+		if n.neighborMoveTime > 0 && h.getCommodityShare(n.now) < 1 && n.now-h.throttleStart >= n.neighborMoveTime {
+			n.commodityTime += h.removeCommodityWork(n.now)
+		}
 		h.updateNoise(n.now)
 		if h.hasCommodityWork() {
 			n.commodityTime += time.Second
@@ -133,17 +136,4 @@ func (n *night) updateHosts() {
 			}
 		}
 	}
-}
-
-func (n *night) crashHost(victim *host, running []*job) error {
-	n.failures.FailureCount++
-	victim.rebootEnd, victim.Capacity = n.now+nightplan.RebootTime, scheduler.Resources{}
-	for _, j := range running {
-		if slices.Contains(j.hosts, victim) {
-			if err := j.restart(nil, n.detectionTime); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -8,7 +8,7 @@ import (
 
 func runShortNight(t *testing.T, mitigates bool, c costs) *night {
 	n, err := newNight(&settings{
-		seed: 1, hostCount: 24, slotCount: 2, jobCount: 2, rankCount: 16, crashCount: 1, mitigates: mitigates,
+		seed: 1, hostCount: 24, slotCount: 2, jobCount: 2, rankCount: 16, crashCount: 1, outageCount: 2, grayFailureCount: 1, mitigates: mitigates,
 		duration: 15 * time.Minute, interval: time.Minute, episodeGap: time.Minute,
 		rankBytes: 256e6, dirtyShare: 0.4, linkBytesPerSecond: 1e9, diskBytesPerSecond: 1e9, costs: c,
 	})
@@ -55,7 +55,8 @@ func TestEachCostRaisesItsOwnLoss(t *testing.T) {
 		lossCut:      func(c *costs) { c.fixedPause += time.Second },
 		lossTransfer: func(c *costs) { c.saveSlowdown += 0.3 },
 		lossRepin:    func(c *costs) { c.repinPause += time.Second },
-		lossRestart:  func(c *costs) { c.detectionTime += 2 * time.Minute },
+		lossRestart:  func(c *costs) { c.restartPause += 2 * time.Minute },
+		lossFault:    func(c *costs) { c.grayDetectionTime += time.Minute },
 	} {
 		raised := defaultCosts
 		raise(&raised)
