@@ -171,7 +171,7 @@ func (r *runner) startLoads(ctx context.Context, loads *loadGroup, host harness.
 		load := harness.Load{Kind: e.Kind, Slowdown: e.Level, CPU: cpu, Start: start, End: end}
 		loads.add(func() (time.Time, error) {
 			if e.IsCommodity {
-				result, err := r.cluster.RunBatch(ctx, host.Name, false, load)
+				result, err := r.cluster.RunBatch(ctx, load, "--host", host.Name)
 				return result.Start, err
 			}
 			result, err := load.Run(ctx)

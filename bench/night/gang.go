@@ -154,7 +154,11 @@ func (g *gangNode) runLoad(ctx context.Context, e episode, load harness.Load) (h
 	if !e.IsCommodity {
 		return load.RunApart(ctx)
 	}
-	result, err := g.client.RunBatch(ctx, getHostName(g.nodeIndex), !g.pinsBatchJobs, load)
+	var flags []string
+	if g.batchHostFlag != "" {
+		flags = []string{"--" + g.batchHostFlag, getHostName(g.nodeIndex)}
+	}
+	result, err := g.client.RunBatch(ctx, load, flags...)
 	if err != nil && ctx.Err() == nil {
 		// The host failure can end a batch job. All of its work counts as lost.
 		fmt.Printf("a batch job on %s failed: %v\n", getHostName(g.nodeIndex), err)

@@ -175,8 +175,8 @@ func (l Load) runPeriods(ctx context.Context, work loadWork) (time.Duration, err
 	return work.getService() - initialService, nil
 }
 
-// RunBatch generates the load as a batch job in the commodity zone of host. With mayMove, it only starts there.
-func (c Cluster) RunBatch(ctx context.Context, host string, mayMove bool, load Load) (result LoadResult, err error) {
+// RunBatch generates the load as a batch job that is submitted with flags, such as --host.
+func (c Cluster) RunBatch(ctx context.Context, load Load, flags ...string) (result LoadResult, err error) {
 	program, err := os.Executable()
 	if err != nil || !SleepUntil(ctx, load.Start) {
 		return result, err
@@ -190,11 +190,7 @@ func (c Cluster) RunBatch(ctx context.Context, host string, mayMove bool, load L
 		return result, err
 	}
 	defer os.RemoveAll(emptyDirectory)
-	hostFlag := "--host"
-	if mayMove {
-		hostFlag = "--start-host"
-	}
-	command := c.NewCommand(ctx, "batch", hostFlag, host, "--", program, loadArgument, string(description))
+	command := c.NewCommand(ctx, slices.Concat([]string{"batch"}, flags, []string{"--", program, loadArgument, string(description)})...)
 	command.Dir = emptyDirectory // The first release has no --input for batch jobs.
 	output, err := runCommand(command)
 	if err != nil {

@@ -12,6 +12,10 @@ const minMeasuredLoadTime = 2 * time.Second
 // isDirect reports whether the migration leaves all memory to the blackout. Its one round only builds the VMs.
 func (m *migration) isDirect() bool { return m.task.remedy != nil && m.task.remedy.IsDirect }
 
+func (m *migration) mayFreeze(c *Coordinator) bool {
+	return m.task.remedy == nil || c.mitigator.MayBeginBlackout(c.now, *m.task.remedy)
+}
+
 // reviewRemedy returns why a remedy should be aborted now, or nil.
 func (m *migration) reviewRemedy(c *Coordinator) error {
 	switch remedy := m.task.remedy; {

@@ -63,7 +63,11 @@ func TestDirectMoveIsJudgedByTheRateOfItsBlackout(t *testing.T) {
 			if s.getPendingCommand().GetProbe() != nil {
 				t.Fatal("the move probes the link, expected a freeze after one round")
 			}
-			s.answerPending(t, &datadriven.TestData{})
+			// The blackout waits until the noise has lasted.
+			if s.answerPending(t, &datadriven.TestData{}); len(s.pending) == 0 {
+				first := s.reportNoiseUntilRequest(t, 10*time.Second)
+				s.pending = slices.Insert(s.pending, 0, first)
+			}
 		}
 		captures := s.pending
 		s.pending = nil

@@ -100,3 +100,43 @@ func TestHostThatWasJustLeftIsTheLastResortUnderStrongNoise(t *testing.T) {
 		t.Errorf("actions are %v, expected one that avoids host-1 and then one that does not", s.actions)
 	}
 }
+
+func TestCostlyDirectMoveIsPreparedAtOnceButStopsNoJobForABurst(t *testing.T) {
+	for duration, isExpected := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		s := newSimulation(1, 4, 1, true)
+		s.isMoveSlow = true
+		s.recordImages(4e9)
+		s.getDisturbance = func(now time.Duration, rank int, _ string) (d disturbance) {
+			if rank == 1 && now >= onset && now < onset+duration {
+				d.cpu = 3
+			}
+			return d
+		}
+		if s.run(onset + time.Second); len(s.actions) != 1 {
+			t.Fatalf("actions are %v, expected a move within 1 s", s.actions)
+		}
+		var mayBegin bool
+		for action := s.actions[0].Action; !mayBegin && s.now < 2*onset && s.mitigator.IsMoveNeeded(action); s.run(sampleInterval) {
+			mayBegin = s.mitigator.MayBeginBlackout(traceStart.Add(s.now), action)
+		}
+		if mayBegin != isExpected || mayBegin && s.now < onset+minEpisodeAge {
+			t.Errorf("noise of %v: the blackout may begin at %v: %t, expected %t and not before %v", duration, s.now, mayBegin, isExpected, onset+minEpisodeAge)
+		}
+	}
+}
+
+func TestRankWithSlackLeavesANoisyCoreWithTheOthers(t *testing.T) {
+	s := newSimulation(1, 4, 6, true)
+	s.hasSpareCores, s.spareCoreNoise = true, 0.75
+	s.getDisturbance = func(now time.Duration, rank int, host string) (d disturbance) {
+		if now >= onset && host == "host-0" {
+			if s.ranks[rank].sample.CoreNoise = 0.75; rank < 3 {
+				d.cpu = 3
+			}
+		}
+		return d
+	}
+	if s.run(2 * onset); len(s.actions) != 1 || s.actions[0].Kind != Migrate || len(s.actions[0].Ranks) != 6 {
+		t.Errorf("actions are %v, expected only a move of 6 ranks", s.actions)
+	}
+}

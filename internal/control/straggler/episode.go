@@ -185,11 +185,22 @@ func (m *Mitigator) listAffectedRanks(e *episode) []int {
 	return slices.DeleteFunc(ranks, func(rank int) bool { return m.placement[rank] != e.worst.Host })
 }
 
+// countQuietRanks returns how many ranks of the episode's host have neither a loss nor half of the worst one's noise on their cores.
+func (m *Mitigator) countQuietRanks(e *episode) (count int) {
+	affected := m.listAffectedRanks(e)
+	for _, rank := range m.detector.ListRanks(e.worst.Host) {
+		if !slices.Contains(affected, rank) && 2*m.detector.GetCoreNoise(rank) < e.worst.LostShare {
+			count++
+		}
+	}
+	return count
+}
+
 // listLeavingRanks returns the ranks that a move takes. Noise that disturbs most ranks of a host will
 // reach the others, and a second move would stop the job again.
 func (m *Mitigator) listLeavingRanks(e *episode) []int {
 	affected, all := m.listAffectedRanks(e), m.detector.ListRanks(e.worst.Host)
-	if 3*len(affected) > 2*len(all) {
+	if 3*(len(all)-m.countQuietRanks(e)) > 2*len(all) {
 		return slices.Clone(all)
 	}
 	return affected

@@ -48,6 +48,16 @@ func (m *Mitigator) IsMoveNeeded(action Action) bool {
 	return host != nil && m.isMovingFrom(host) && (host.episode == m.move.benefit.episode || len(host.throttles) > 0)
 }
 
+// MayBeginBlackout reports whether the migration for action may stop the job now. It may not while its noise could still be
+// a short burst, or seems to have just ended.
+func (m *Mitigator) MayBeginBlackout(now time.Time, action Action) bool {
+	host := m.hosts[action.Host]
+	if host == nil || !m.isMovingFrom(host) || m.move.benefit.isThrottled {
+		return true
+	}
+	return now.Sub(m.move.benefit.episode.start) >= minEpisodeAge && (host.hasStraggler || now.Sub(host.noiseTime) > 2*episodeTimeout)
+}
+
 // ReviewBlackout returns ErrTooCostly if the migration for action is not worth remainingTime more of its blackout.
 func (m *Mitigator) ReviewBlackout(now time.Time, action Action, measured MoveMeasurement, remainingTime time.Duration) error {
 	if host := m.hosts[action.Host]; host == nil || !m.isMovingFrom(host) {

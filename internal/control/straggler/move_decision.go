@@ -11,6 +11,9 @@ import (
 const (
 	// Ranks move only this long after they were named, so that a short burst ends by itself.
 	minEpisodeAge = 1200 * time.Millisecond
+	// A direct move with a blackout of minEpisodeAge or more takes about as long to prepare, which costs the job
+	// nothing. So it begins at preparationAge, when all disturbed ranks are known, and only its blackout waits.
+	preparationAge = 300 * time.Millisecond
 	// Noise is expected to last as long again as it has, and at least moveHorizon. A host that had
 	// noise within that time is no destination.
 	moveHorizon = 15 * time.Second
@@ -85,7 +88,7 @@ func (b moveBenefit) isPaidFor(now time.Time, action Action) bool {
 
 // estimateBenefit returns a zero lossShare unless the host's noise has lasted and is certain enough.
 func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit {
-	if e := host.episode; host.hasStraggler && e.worst.Cause != detection.CauseCommodity && now.Sub(e.start) >= minEpisodeAge {
+	if e := host.episode; host.hasStraggler && e.worst.Cause != detection.CauseCommodity && now.Sub(e.start) >= preparationAge {
 		loss := m.detector.MeasureLoss(e.baseline, slices.MaxFunc([]time.Time{e.onset, e.remedyTime}, time.Time.Compare))
 		// The mean since the onset keeps a burst from making weak noise strong.
 		isStrong := min(e.worst.StallShare, e.stall.Seconds()/now.Sub(e.onset).Seconds()) >= strongStallShare
@@ -120,10 +123,13 @@ func (m *Mitigator) considerMove(now time.Time, host *hostState, workAtRisk time
 		return
 	}
 	e, action := benefit.episode, m.planMove(now, host, benefit, workAtRisk)
-	if m.move != nil && action.Kind != Restart {
+	isEarly := now.Sub(e.start) < minEpisodeAge
+	if m.move != nil && action.Kind != Restart || isEarly && (!action.IsDirect || action.PredictedCost < minEpisodeAge) {
 		return
 	}
-	if refusal := m.findRefusal(now, benefit, action); refusal != "" {
+	if refusal := m.findRefusal(now, benefit, action); refusal != "" && isEarly {
+		return
+	} else if refusal != "" {
 		m.reportRefusal(now, e, &attempt{action: action, worst: e.worst, stall: e.stall}, refusal)
 		return
 	}

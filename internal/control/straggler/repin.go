@@ -20,8 +20,7 @@ func (m *Mitigator) startRepin(now time.Time, host *hostState) (isStarted bool) 
 		return false
 	}
 	// System work gathers on the spare cores, and leaves one to a rank. An undisturbed rank shows that it does.
-	hasQuietRank := len(e.findings) < len(m.detector.ListRanks(host.name))
-	if !hasQuietRank && float64(spareNoise[0]) > maxNoiseRatio*e.worst.LostShare {
+	if m.countQuietRanks(e) == 0 && float64(spareNoise[0]) > maxNoiseRatio*e.worst.LostShare {
 		return false
 	}
 	host.attempt = m.startAttempt(now, e, Action{Kind: Repin, Host: host.name, Ranks: m.listAffectedRanks(e), Reason: e.worst.String()})

@@ -148,6 +148,11 @@ func (d *Detector) GetSignals(hostName string) *stragglerpb.HostSignals {
 	return nil
 }
 
+// GetCoreNoise returns the share of time that other work has recently taken from the rank's cores.
+func (d *Detector) GetCoreNoise(rank int) float64 {
+	return float64(d.ranks[rank].sample.GetCoreNoise())
+}
+
 // ComputeStepSeconds returns the median rank's recent step time, or 0 if it is unknown.
 func (d *Detector) ComputeStepSeconds() float64 {
 	stepTimes := make([]float64, 0, len(d.ranks))
