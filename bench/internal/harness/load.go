@@ -132,8 +132,8 @@ func (l Load) RunApart(ctx context.Context) (result LoadResult, err error) {
 	}
 	command := exec.CommandContext(ctx, "/proc/self/exe", loadArgument, string(description))
 	command.Env = append(os.Environ(), "GOGC=off", "GODEBUG=asyncpreemptoff=1", fmt.Sprint("GOMAXPROCS=", 2*runtime.NumCPU()))
-	if _, err = runCommand(command); ctx.Err() != nil {
-		return result, nil
+	if _, runError := runCommand(command); ctx.Err() == nil {
+		err = runError
 	}
 	return result, err
 }

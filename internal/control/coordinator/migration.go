@@ -175,7 +175,7 @@ func (m *migration) advance(c *Coordinator) {
 	switch {
 	case m.phase == migrationObserving && c.now.Sub(m.precopy.firstScanTime) >= workerpb.ObservationTime:
 		m.beginScan(c)
-	case m.phase == migrationDeferred && (c.cut == nil || !c.cut.ownsRanks()) && m.mayFreeze(c):
+	case m.phase == migrationDeferred && (c.cut == nil || !c.cut.ownsRanks()) && m.requestBlackout(c):
 		m.phase, m.freezeTime = migrationFreezing, c.now
 		c.runStep(m, c.listHosts(), pauseTimeout, newFreezeCommand(m.ranks))
 	case m.phase == migrationCommitting && (m.isRecorded || c.now.Sub(m.commitTime) >= maxFrozenCommitTime):

@@ -12,8 +12,9 @@ const minMeasuredLoadTime = 2 * time.Second
 // isDirect reports whether the migration leaves all memory to the blackout. Its one round only builds the VMs.
 func (m *migration) isDirect() bool { return m.task.remedy != nil && m.task.remedy.IsDirect }
 
-func (m *migration) mayFreeze(c *Coordinator) bool {
-	return m.task.remedy == nil || c.mitigator.MayBeginBlackout(c.now, *m.task.remedy)
+// requestBlackout returns false while the policy delays a remedy.
+func (m *migration) requestBlackout(c *Coordinator) bool {
+	return m.task.remedy == nil || c.mitigator.BeginBlackout(c.now, *m.task.remedy)
 }
 
 // reviewRemedy returns why a remedy should be aborted now, or nil.

@@ -117,7 +117,7 @@ func TestCostlyDirectMoveIsPreparedAtOnceButStopsNoJobForABurst(t *testing.T) {
 		}
 		var mayBegin bool
 		for action := s.actions[0].Action; !mayBegin && s.now < 2*onset && s.mitigator.IsMoveNeeded(action); s.run(sampleInterval) {
-			mayBegin = s.mitigator.MayBeginBlackout(traceStart.Add(s.now), action)
+			mayBegin = s.mitigator.BeginBlackout(traceStart.Add(s.now), action)
 		}
 		if mayBegin != isExpected || mayBegin && s.now < onset+minEpisodeAge {
 			t.Errorf("noise of %v: the blackout may begin at %v: %t, expected %t and not before %v", duration, s.now, mayBegin, isExpected, onset+minEpisodeAge)
@@ -138,5 +138,17 @@ func TestRankWithSlackLeavesANoisyCoreWithTheOthers(t *testing.T) {
 	}
 	if s.run(2 * onset); len(s.actions) != 1 || s.actions[0].Kind != Migrate || len(s.actions[0].Ranks) != 6 {
 		t.Errorf("actions are %v, expected only a move of 6 ranks", s.actions)
+	}
+}
+
+func TestBlackoutDoesNotEndAnEpisode(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.isMoveSlow = true
+	s.disturbHost("host-1", onset, disturbance{cpu: 3})
+	s.run(2 * onset)
+	s.mitigator.BeginBlackout(traceStart.Add(s.now), s.actions[0].Action)
+	s.disturbHost("host-1", 0, disturbance{})
+	if s.run(onset); !s.mitigator.IsMoveNeeded(s.actions[0].Action) {
+		t.Errorf("the events are %v, expected no end of the noise", s.events)
 	}
 }

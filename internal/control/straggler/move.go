@@ -26,6 +26,8 @@ type move struct {
 	benefit moveBenefit
 	// isPaidFor is the result of benefit.isPaidFor at the decision.
 	isPaidFor bool
+	// isInBlackout is set from BeginBlackout until the outcome.
+	isInBlackout bool
 }
 
 // isMovingFrom reports whether a move from host awaits its outcome.
@@ -48,14 +50,16 @@ func (m *Mitigator) IsMoveNeeded(action Action) bool {
 	return host != nil && m.isMovingFrom(host) && (host.episode == m.move.benefit.episode || len(host.throttles) > 0)
 }
 
-// MayBeginBlackout reports whether the migration for action may stop the job now. It may not while its noise could still be
+// BeginBlackout records that the migration for action stops the job. It returns false instead while the noise could still be
 // a short burst, or seems to have just ended.
-func (m *Mitigator) MayBeginBlackout(now time.Time, action Action) bool {
+func (m *Mitigator) BeginBlackout(now time.Time, action Action) bool {
 	host := m.hosts[action.Host]
-	if host == nil || !m.isMovingFrom(host) || m.move.benefit.isThrottled {
+	if host == nil || !m.isMovingFrom(host) {
 		return true
 	}
-	return now.Sub(m.move.benefit.episode.start) >= minEpisodeAge && (host.hasStraggler || now.Sub(host.noiseTime) > 2*episodeTimeout)
+	hasLasted := now.Sub(m.move.benefit.episode.start) >= minEpisodeAge && (host.hasStraggler || now.Sub(host.noiseTime) > 2*episodeTimeout)
+	m.move.isInBlackout = hasLasted || m.move.benefit.isThrottled
+	return m.move.isInBlackout
 }
 
 // ReviewBlackout returns ErrTooCostly if the migration for action is not worth remainingTime more of its blackout.
@@ -76,7 +80,7 @@ func (m *Mitigator) finishMove(now time.Time, host *hostState, action Action, ou
 	if !m.isMovingFrom(host) || finished.action.Kind != action.Kind {
 		return
 	}
-	finished.actualCost = outcome.JobTimeLost
+	finished.actualCost, finished.isInBlackout = outcome.JobTimeLost, false
 	cost := min(outcome.JobTimeLost, minStallRatio*finished.action.PredictedCost) // The rest is an accident.
 	m.limits.addCost(now, cost)
 	if outcome.Err == nil {
