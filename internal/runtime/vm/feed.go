@@ -79,7 +79,7 @@ func (f *feedReader) loadBatches(ctx context.Context) error {
 	for {
 		pages, hasEnded, err := f.takeBatch(ctx)
 		if !hasEnded {
-			err = memory.LoadOverlay(ctx, f.process.pid, int(f.process.saved.Region), f.feed, pages)
+			err = memory.HugePageArea{}.LoadOverlay(ctx, f.process.pid, int(f.process.saved.Region), f.feed, pages)
 		}
 		if err != nil {
 			return fmt.Errorf("load the feed of process %d: %w", f.process.saved.Pid, err)

@@ -64,13 +64,19 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 	p.loaded, p.templates, p.held = p.saved, nil, listPageSources(p.saved).removeAddresses(omitted)
 	if r.state.IsPrecopy {
 		// Loading the omitted pages, holes too, allocates them before the blackout.
-		return p.loadPrecopiedPages(ctx, image, pages.unite(pageSources{p.saved.Region: subtractExtents(omitted, allocated)}))
+		pages = pages.unite(pageSources{p.saved.Region: subtractExtents(omitted, allocated)})
+		return r.loadWithHugePages(p, pages.listAddresses(), func(area memory.HugePageArea, within []sparse.Extent) error {
+			return p.loadPrecopiedPages(ctx, area, image, pages.keepAddresses(within))
+		})
 	}
 	omitted = subtractExtents(omitted, p.delivered)
-	if err := p.loadPages(ctx, image, pages); err != nil {
-		return err
-	}
-	if err := p.loadOmittedPages(ctx, image, omitted); err != nil {
+	err = r.loadWithHugePages(p, uniteExtents(addresses, omitted), func(area memory.HugePageArea, within []sparse.Extent) error {
+		if err := p.loadPages(ctx, area, image, pages.keepAddresses(within)); err != nil {
+			return err
+		}
+		return p.loadOmittedPages(ctx, area, image, intersectExtents(omitted, within))
+	})
+	if err != nil {
 		return err
 	}
 	return r.restoreMappingState(p)
@@ -133,16 +139,16 @@ func addDiscards(j *injector, pages []sparse.Extent) {
 	}
 }
 
-func (p *restorer) loadPages(ctx context.Context, image sparse.Reader, pages pageSources) error {
+func (p *restorer) loadPages(ctx context.Context, area memory.HugePageArea, image sparse.Reader, pages pageSources) error {
 	for region, addresses := range pages {
-		if err := memory.Load(ctx, p.pid, int(region), image, addresses); err != nil {
+		if err := area.Load(ctx, p.pid, int(region), image, addresses); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *restorer) loadOmittedPages(ctx context.Context, image sparse.Reader, omitted []sparse.Extent) error {
+func (p *restorer) loadOmittedPages(ctx context.Context, area memory.HugePageArea, image sparse.Reader, omitted []sparse.Extent) error {
 	if len(omitted) == 0 {
 		return nil
 	}
@@ -150,7 +156,7 @@ func (p *restorer) loadOmittedPages(ctx context.Context, image sparse.Reader, om
 	if !hasOverlay {
 		return fmt.Errorf("the image omits %d extents and has no overlay: %w", len(omitted), sparse.ErrInvalidMessage)
 	}
-	return memory.LoadOverlay(ctx, p.pid, int(p.saved.Region), overlay, omitted)
+	return area.LoadOverlay(ctx, p.pid, int(p.saved.Region), overlay, omitted)
 }
 
 // addJobFileReads makes the guest fault in the pages of job files that the load will overwrite. The
@@ -168,12 +174,12 @@ func addJobFileReads(j *injector, mappings []*vmpb.Mapping, pages []sparse.Exten
 
 // loadPrecopiedPages tolerates pages that do not fit their file mapping. A precopy reads the layout
 // before the pages, so a page may be from anonymous memory that has replaced the part beyond a file's end.
-func (p *restorer) loadPrecopiedPages(ctx context.Context, image sparse.Reader, pages pageSources) error {
+func (p *restorer) loadPrecopiedPages(ctx context.Context, area memory.HugePageArea, image sparse.Reader, pages pageSources) error {
 	private := decodeExtents(p.saved.PrivatePages)
-	if err := p.loadPages(ctx, image, pages.removeAddresses(private)); err != nil {
+	if err := p.loadPages(ctx, area, image, pages.removeAddresses(private)); err != nil {
 		return err
 	}
-	if p.loadPages(ctx, image, pages.keepAddresses(private)) != nil {
+	if p.loadPages(ctx, area, image, pages.keepAddresses(private)) != nil {
 		// The next load then keeps no file mapping, and reports any other cause.
 		p.loaded.Executable = nil
 	}

@@ -26,7 +26,12 @@ var loadBuffers = sync.Pool{New: func() any { return new([loadBatchSize]byte) }}
 // mappings of a stopped process, whatever their protection. Holes are written as zeros. extents are
 // page-aligned and disjoint. With proc_mem.force_override=ptrace, the calling thread must trace the process.
 func Load(ctx context.Context, pid int, region int, image sparse.Reader, extents []sparse.Extent) error {
-	return loadPages(ctx, pid, extents, func(ctx context.Context, pages pageSet, buffer []byte) error {
+	return HugePageArea{}.Load(ctx, pid, region, image, extents)
+}
+
+// Load is the function Load, except that the area receives its chunks.
+func (a HugePageArea) Load(ctx context.Context, pid int, region int, image sparse.Reader, extents []sparse.Extent) error {
+	return a.loadPages(ctx, pid, extents, func(ctx context.Context, pages pageSet, buffer []byte) error {
 		for extent, contents := range pages.layOut(buffer) {
 			if err := image.ReadAt(ctx, contents, sparse.GetRegion(region).Offset+extent.Offset); err != nil {
 				return fmt.Errorf("read pages %#x-%#x: %w", extent.Offset, extent.End(), err)
@@ -37,8 +42,8 @@ func Load(ctx context.Context, pid int, region int, image sparse.Reader, extents
 }
 
 // LoadOverlay is Load for the pages that a snapshot omitted.
-func LoadOverlay(ctx context.Context, pid int, region int, overlay sparse.Overlay, extents []sparse.Extent) error {
-	return loadPages(ctx, pid, extents, func(ctx context.Context, pages pageSet, buffer []byte) error {
+func (a HugePageArea) LoadOverlay(ctx context.Context, pid int, region int, overlay sparse.Overlay, extents []sparse.Extent) error {
+	return a.loadPages(ctx, pid, extents, func(ctx context.Context, pages pageSet, buffer []byte) error {
 		imageExtents := slices.Clone(pages)
 		for index := range imageExtents {
 			imageExtents[index].Offset += sparse.GetRegion(region).Offset
@@ -47,21 +52,27 @@ func LoadOverlay(ctx context.Context, pid int, region int, overlay sparse.Overla
 	})
 }
 
-func loadPages(ctx context.Context, pid int, pages pageSet, read func(context.Context, pageSet, []byte) error) error {
+func (a HugePageArea) loadPages(ctx context.Context, pid int, pages pageSet, read func(context.Context, pageSet, []byte) error) error {
 	space, err := openAddressSpace(pid, os.O_RDWR)
 	if err != nil {
 		return fmt.Errorf("load memory of PID %d: %w", pid, err)
 	}
 	defer space.close()
-	batches := interleaveBatches(pages.splitIntoBatches(loadBatchSize))
+	// One worker fills a huge page, because each of several concurrent faults would allocate and clear one.
+	batches := interleaveBatches(slices.Concat(pages.subtract(a.chunks).splitIntoBatches(loadBatchSize), pages.intersect(a.chunks).splitIntoChunks()))
 	loadBatch := func(ctx context.Context, index int) error {
 		data := loadBuffers.Get().(*[loadBatchSize]byte)
 		defer loadBuffers.Put(data)
-		buffer := data[:batches[index].countBytes()]
-		if err := read(ctx, batches[index], buffer); err != nil {
-			return err
+		for _, part := range batches[index].splitIntoBatches(loadBatchSize) {
+			buffer := data[:part.countBytes()]
+			if err := read(ctx, part, buffer); err != nil {
+				return err
+			}
+			if err := space.writePages(a.locate(part), buffer); err != nil {
+				return err
+			}
 		}
-		return space.writePages(batches[index], buffer)
+		return nil
 	}
 	isDenied := make([]bool, len(batches))
 	err = runInParallel(ctx, sparse.ParallelReadCount, len(batches), func(ctx context.Context, index int) error {
