@@ -3,13 +3,16 @@ package vm
 import (
 	"context"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
-// KeepPages copies the memory that seems unchanged since image, one of the VM's own, into staging memory,
-// where it outlives the VM. It keeps only anonymous memory, because a read of a mapped file could block.
+// KeepPages takes the memory that seems unchanged since image, one of the VM's own, out of the VM, which must
+// never run again. It keeps only anonymous memory, because a read of a mapped file could block.
 func (f *Frozen) KeepPages(ctx context.Context, image sparse.Reader, matches memory.PageMatcher) *memory.KeptPages {
 	f.vm.captureMu.Lock()
 	defer f.vm.captureMu.Unlock()
@@ -25,7 +28,16 @@ func (f *Frozen) KeepPages(ctx context.Context, image sparse.Reader, matches mem
 			continue
 		}
 		addresses := intersectExtents(convertToAddresses(saved, tracked.region), uniteExtents(listAnonymousExtents(mappings)))
-		kept.Add(ctx, p.pid, int(tracked.region), addresses, len(processes) > 1, matches)
+		discard := func(pages []sparse.Extent) error { return f.tracer.Do(func() error { return p.discardPages(pages) }) }
+		kept.Add(ctx, memory.Predecessor{PID: p.pid, Region: int(tracked.region), Addresses: addresses, MayShare: len(processes) > 1, Discard: discard}, matches)
 	}
 	return kept
+}
+
+func (p *process) discardPages(pages []sparse.Extent) error {
+	var batch ptrace.Batch
+	for _, extent := range pages {
+		batch.Add("discard kept pages", unix.SYS_MADVISE, extent.Offset, extent.Length, unix.MADV_DONTNEED_LOCKED)
+	}
+	return p.run(&batch)
 }

@@ -22,7 +22,7 @@ func TestKeptPagesHoldUnchangedChunksWithinThePool(t *testing.T) {
 		}
 
 		kept := NewKeptPages(f.pool)
-		kept.Add(t.Context(), f.process.Pid, testRegion, []sparse.Extent{mapping.getExtent()}, false, func(_ context.Context, page []byte, offset uint64) bool {
+		kept.Add(t.Context(), Predecessor{PID: f.process.Pid, Region: testRegion, Addresses: []sparse.Extent{mapping.getExtent()}}, func(_ context.Context, page []byte, offset uint64) bool {
 			return bytes.HasPrefix(saved[offset-imageOffset:], page)
 		})
 		keptCount := 0

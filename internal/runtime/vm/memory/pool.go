@@ -32,6 +32,8 @@ type Pool struct {
 
 	mu   sync.Mutex
 	free []*block
+	// released describes the free blocks that still hold pages of a capture.
+	released map[*block]releasedBatch
 	// populatedCount is the number of blocks, from the last, that Populate has made resident.
 	populatedCount int
 }
@@ -47,7 +49,7 @@ func NewPool(bytes uint64) (*Pool, error) {
 	for _, advice := range []int{unix.MADV_HUGEPAGE, unix.MADV_DONTFORK, unix.MADV_DONTDUMP} {
 		_ = unix.Madvise(arena, advice) // Each affects only speed.
 	}
-	pool := &Pool{}
+	pool := &Pool{released: map[*block]releasedBatch{}}
 	padding := int(-uintptr(unsafe.Pointer(&arena[0])) % blockSize)
 	for data := range slices.Chunk(arena[padding:padding+length], blockSize) {
 		pool.free = append(pool.free, (*block)(data))
@@ -100,6 +102,7 @@ func (p *Pool) acquireBlock() *block {
 	}
 	data := p.free[len(p.free)-1]
 	p.free = p.free[:len(p.free)-1]
+	delete(p.released, data)
 	return data
 }
 

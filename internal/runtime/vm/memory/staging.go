@@ -10,6 +10,8 @@ import (
 // stagedPages holds pages on their way into an image.
 type stagedPages struct {
 	pool *Pool
+	// pid is 0 for a file.
+	pid int
 	// imageOffset is where address 0 belongs.
 	imageOffset uint64
 	batches     []batch
@@ -69,7 +71,7 @@ func (s *stagedPages) writeStagedPages(ctx context.Context, writer sparse.Writer
 func (s *stagedPages) releaseBlocks() {
 	for _, batch := range s.batches {
 		if batch.data != nil {
-			s.pool.releaseBlock(batch.data)
+			s.pool.releaseBatch(releasedBatch{batch, s.pid, s.imageOffset})
 		}
 	}
 	s.batches = nil

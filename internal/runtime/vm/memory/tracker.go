@@ -221,7 +221,7 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 		pages.populated, deferredBytes = pages.populated.subtract(omittable), omittable.countBytes()
 	}
 	snapshot := &Snapshot{
-		tracker: t, series: options.Series, stagedPages: stagedPages{pool: options.Pool, imageOffset: t.region.Offset},
+		tracker: t, series: options.Series, stagedPages: stagedPages{pool: options.Pool, pid: t.pid, imageOffset: t.region.Offset},
 		access: space.access, populated: pages.populated, private: pages.private, guards: pages.guards, deferredBytes: deferredBytes,
 		removed: previous.saved.subtract(pages.populated), stable: t.policy.listChunks(func(c chunk) bool { return c.isStable }),
 	}
