@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 )
@@ -22,7 +23,11 @@ func newBlockHash(sum []byte) blockHash {
 // from the lineage's random ID. No program sees that ID, so two different pages have equal hashes
 // with a probability of at most 257/2^128, whatever their structure. Nodes contain page hashes and
 // thus depend on the key, which voids that bound; they get SHA-256. See journal/page-hash.md.
-type blockHasher struct{ gmac cipher.AEAD }
+type blockHasher struct {
+	gmac cipher.AEAD
+	// getWideHasher is nil on a CPU that lacks its instructions.
+	getWideHasher func() *wideHasher
+}
 
 // gmacNonce is constant, because the tag serves as a universal hash and authenticates nothing.
 var gmacNonce [12]byte
@@ -37,10 +42,21 @@ func newBlockHasher(lineageID uint64) blockHasher {
 	if err != nil {
 		panic(err) // Only GODEBUG=fips140=only refuses it.
 	}
-	return blockHasher{gmac}
+	h := blockHasher{gmac: gmac}
+	if hasWideMultiplier {
+		h.getWideHasher = sync.OnceValue(func() *wideHasher { return newWideHasher(blockCipher, h.computeTag(make([]byte, pageSize))) })
+	}
+	return h
 }
 
 func (h blockHasher) hashPage(page []byte) blockHash {
+	if h.getWideHasher == nil {
+		return h.computeTag(page)
+	}
+	return h.getWideHasher().hashPage((*[pageSize]byte)(page))
+}
+
+func (h blockHasher) computeTag(page []byte) blockHash {
 	return newBlockHash(h.gmac.Seal(nil, gmacNonce[:], nil, page))
 }
 
