@@ -88,6 +88,8 @@ func (j *job) restoreRank(ctx context.Context, description *gangpb.Job, index in
 		return nil, err
 	}
 	m.deliveredSignal = saved.SignalSequence
+	holders, suspects := listHolderAddresses(j.config.Store, description, saved)
+	m.images.setHolders(slices.DeleteFunc(holders, func(address string) bool { return slices.Contains(suspects, address) })...)
 	j.registerMember(m)
 	loadTime := time.Now()
 	err = m.loadImage(ctx, image, reader, true)
@@ -101,7 +103,12 @@ func (j *job) restoreRank(ctx context.Context, description *gangpb.Job, index in
 
 // OpenSavedImage opens an image of job's checkpoint, with its holders as the sources.
 func OpenSavedImage(ctx context.Context, blocks *store.Store, job *gangpb.Job, saved *gangpb.SavedImage) (*store.Image, error) {
-	var sources, suspects []string
+	sources, suspects := listHolderAddresses(blocks, job, saved)
+	return blocks.OpenImageWithSuspects(ctx, job.Id, saved.GetReference(), sources, suspects)
+}
+
+// listHolderAddresses omits the local store. suspects are among sources.
+func listHolderAddresses(blocks *store.Store, job *gangpb.Job, saved *gangpb.SavedImage) (sources, suspects []string) {
 	for _, holder := range saved.GetHolders() {
 		if address := job.Addresses[holder.Host].GetControl(); address != "" && holder.StoreId != blocks.GetID() {
 			sources = append(sources, address)
@@ -110,7 +117,7 @@ func OpenSavedImage(ctx context.Context, blocks *store.Store, job *gangpb.Job, s
 			}
 		}
 	}
-	return blocks.OpenImageWithSuspects(ctx, job.Id, saved.GetReference(), sources, suspects)
+	return sources, suspects
 }
 
 // DescribeRestoreError classifies an error in reading the image of description's checkpoint that has the
