@@ -144,8 +144,8 @@ func countHugePageFallbacks(t *testing.T) (count int) {
 
 func TestLoadGivesHugePagesWithoutAdvice(t *testing.T) {
 	t.Parallel()
-	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); len(mode) == 0 || bytes.Contains(mode, []byte("[never]")) {
-		t.Skip("the kernel has no transparent huge pages")
+	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); len(mode) == 0 || bytes.Contains(mode, []byte("[never]")) || memory.CheckDirtyTracking() != nil {
+		t.Skip("the kernel has no transparent huge pages, or cannot move them")
 	}
 	for name, operate := range map[string]func(*rank){
 		"restart": func(r *rank) { r.restart() }, "move": func(r *rank) { r.migrate(func() {}) }, "direct move": func(r *rank) { r.moveDirectly(func() {}) },
