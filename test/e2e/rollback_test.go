@@ -27,8 +27,8 @@ func TestSurvivorsRollBackFromTheirMemory(t *testing.T) {
 	victim := status.Ranks[slices.IndexFunc(status.Ranks, func(rank tc.Rank) bool { return rank.Host != status.Coordinator })].Host
 	f.pauseHost(status, victim)
 	recovered := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventJobRecovered, 0))(t)
-	// Two ranks survive, and three quarters of their memory never changes.
-	if keptBytes := recovered.Numbers["kept_bytes"]; keptBytes < 1.4*rankBytes || keptBytes >= recovered.Numbers["image_bytes"]/2 {
+	// Two ranks survive, and three quarters of their memory never changes. The rest may come from staging memory, but nothing of the lost ranks.
+	if keptBytes := recovered.Numbers["kept_bytes"]; keptBytes < 1.4*rankBytes || keptBytes > recovered.Numbers["image_bytes"]-2*rankBytes {
 		t.Errorf("the recovery is %v, expected it to keep the constant memory of two ranks of %d bytes", recovered.Numbers, rankBytes)
 	}
 	if recovered.Numbers["load_seconds"] <= 0 || recovered.Numbers["load_seconds"] > recovered.Numbers["prepare_seconds"] || recovered.Labels["slowest_host"] == "" {
