@@ -87,3 +87,10 @@ func (w comparingWriter) Write(data []byte) (int, error) {
 	}
 	return len(data), nil
 }
+
+// isBatch is false until the job has its group here.
+func (j *job) isBatch() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.spec.IsBatch()
+}

@@ -48,7 +48,11 @@ func (h *Host) Watch(target *gangpb.JobIncarnation, stream grpc.ServerStreamingS
 
 // sampleRanks returns a report that has only the values whose reading can block.
 func (j *job) sampleRanks() *workerpb.Report {
-	report := &workerpb.Report{Signals: j.config.Zones.GetSignals(), TransferredBytes: j.config.Store.GetTransferredBytes(j.id)}
+	report := &workerpb.Report{TransferredBytes: j.config.Store.GetTransferredBytes(j.id)}
+	// A batch job has no mitigation, and the signals list every batch job of the host, which would be quadratic.
+	if !j.isBatch() {
+		report.Signals = j.config.Zones.GetSignals()
+	}
 	for _, m := range j.listMembers() {
 		report.Samples = append(report.Samples, m.ListSamples()...)
 	}

@@ -11,6 +11,8 @@ const (
 	// for the growth of the others until the next update.
 	memoryMarginDivisor  = 32
 	maxMemoryMarginBytes = 256 << 20
+	// A limit is rewritten only if it changes by one part in memoryToleranceDivisor of that margin.
+	memoryToleranceDivisor = 8
 )
 
 // memoryPlan is the setting of one batch job.
@@ -30,7 +32,7 @@ func planBatchMemory(zoneBytes, totalBytes uint64, usedBytes []uint64) []memoryP
 	for _, used := range usedBytes {
 		largestBytes = max(largestBytes, used)
 	}
-	marginBytes := min(zoneBytes/memoryMarginDivisor, maxMemoryMarginBytes)
+	marginBytes := getMemoryMarginBytes(zoneBytes)
 	freeBytes := zoneBytes - min(zoneBytes, totalBytes)
 	for index, used := range usedBytes {
 		// A limit stays above the usage, since cgroup v2 kills a job when its limit falls below that.
@@ -38,6 +40,10 @@ func planBatchMemory(zoneBytes, totalBytes uint64, usedBytes []uint64) []memoryP
 		plans[index].isProtected = used <= shareBytes && largestBytes > shareBytes
 	}
 	return plans
+}
+
+func getMemoryMarginBytes(zoneBytes uint64) uint64 {
+	return min(zoneBytes/memoryMarginDivisor, maxMemoryMarginBytes)
 }
 
 // balanceBatchMemory applies planBatchMemory.
@@ -59,11 +65,15 @@ func (z *Zones) balanceBatchMemory() {
 
 // applyMemoryPlan ignores errors: the group or a process may be gone, and the zone's limit applies anyway.
 func (b *BatchGroup) applyMemoryPlan(plan memoryPlan) {
+	toleranceBytes := getMemoryMarginBytes(b.zones.cgroups.commodityBytes) / memoryToleranceDivisor
 	if declaredBytes := b.memoryBytes.Load(); declaredBytes > 0 {
 		// The scheduler has counted that much for the job.
-		plan = memoryPlan{limitBytes: declaredBytes, isProtected: true}
+		plan, toleranceBytes = memoryPlan{limitBytes: declaredBytes, isProtected: true}, 0
 	}
-	_ = b.group.cgroup.limitMemory(plan.limitBytes)
+	changeBytes := max(plan.limitBytes, b.limitBytes) - min(plan.limitBytes, b.limitBytes)
+	if changeBytes > toleranceBytes && b.group.cgroup.limitMemory(plan.limitBytes) == nil {
+		b.limitBytes = plan.limitBytes
+	}
 	if b.isProtected.Swap(plan.isProtected) == plan.isProtected {
 		return
 	}

@@ -24,6 +24,8 @@ type BatchGroup struct {
 	isForeign bool
 	// memoryBytes is the job's own limit, or 0.
 	memoryBytes atomic.Uint64
+	// limitBytes is the memory limit that was last written. Zones.memoryMu guards it.
+	limitBytes uint64
 
 	throttle    throttle
 	ioCounter   counterFile
