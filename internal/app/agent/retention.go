@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/cadence"
 	"github.com/gang-cluster/gang/internal/storage/joblog"
@@ -34,6 +36,8 @@ type retentionQueue struct {
 	records *recordCopies
 	logger  *slog.Logger
 	surplus surplusFence
+	// applied has the entries that have been applied since the last refresh, by job.
+	applied map[string]*gangpb.Retention
 
 	// latest holds at most one list. Only the session sends to it.
 	latest    chan retentionList
@@ -41,7 +45,7 @@ type retentionQueue struct {
 }
 
 func newRetentionQueue(blocks *store.Store, logs joblog.Archive, records *recordCopies, logger *slog.Logger) *retentionQueue {
-	q := &retentionQueue{store: blocks, logs: logs, records: records, logger: logger, latest: make(chan retentionList, 1)}
+	q := &retentionQueue{store: blocks, logs: logs, records: records, logger: logger, latest: make(chan retentionList, 1), applied: map[string]*gangpb.Retention{}}
 	q.refreshInventory()
 	return q
 }
@@ -78,6 +82,7 @@ func (q *retentionQueue) run(ctx context.Context) error {
 		case <-refreshDue:
 			refreshDue = cadence.After(inventoryInterval)
 			q.refreshInventory()
+			clear(q.applied)
 		}
 		if err := q.records.report(ctx, pending.entries, pending.reports); err != nil {
 			// The entries could replace or delete the newest records.
@@ -85,9 +90,14 @@ func (q *retentionQueue) run(ctx context.Context) error {
 			continue
 		}
 		pending.entries = slices.DeleteFunc(pending.entries, func(entry *gangpb.Retention) bool {
+			if proto.Equal(entry, q.applied[entry.JobId]) {
+				return false // Each directive lists all the host's jobs, so a repetition waits for the refresh.
+			}
 			err := errors.Join(q.records.update(ctx, entry), q.releaseStorage(entry), q.surplus.releaseCopies(q.store, entry))
 			if err != nil {
 				q.logger.Warn("cannot apply a job's retention", "job", entry.JobId, "error", err)
+			} else {
+				q.applied[entry.JobId] = entry
 			}
 			return err == nil
 		})
