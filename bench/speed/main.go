@@ -85,6 +85,7 @@ func newCommand() *cobra.Command {
 	root.AddCommand(
 		b.newMeasuringCommand("memory", "Checkpoint, migrate and restart a rank", b.measureMemoryCases),
 		b.newQuietCommand(),
+		b.newBatchCommand(),
 		b.newMeasuringCommand("criu", "Checkpoint the memory guest with the criu in PATH", b.measureCRIU),
 		b.newMeasuringCommand("dmtcp", "Checkpoint the memory guest with the DMTCP in PATH", b.measureDMTCP),
 	)
