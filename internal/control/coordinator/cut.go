@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -30,6 +31,8 @@ const (
 	// cutPresaving waits for hosts with too little staging memory to save what has stopped changing, while
 	// the ranks run. cutPlanning then follows again.
 	cutPresaving
+	// cutPrestaging waits for hosts with large ranks to copy their changed memory into staging memory, while the ranks run.
+	cutPrestaging
 	cutFreezing
 	cutCapturing
 	// cutResuming ends the cut proper. A cut that keeps the ranks frozen skips it.
@@ -41,7 +44,7 @@ const (
 )
 
 func (p cutPhase) String() string {
-	return [...]string{"deferred", "planning", "presaving", "freezing", "capturing", "resuming", "saving", "committing"}[p]
+	return [...]string{"deferred", "planning", "presaving", "prestaging", "freezing", "capturing", "resuming", "saving", "committing"}[p]
 }
 
 // cut takes and saves one checkpoint.
@@ -59,8 +62,11 @@ type cut struct {
 	placementOperation uint64
 	canWait            bool
 
-	// presave is nil unless the cut has had cutPresaving.
+	// presave is nil unless the cut has had cutPresaving or cutPrestaging.
 	presave *presave
+	// These two are set from cutPrestaging on.
+	prestagingTime time.Time
+	prestagingPlan *gangpb.CheckpointPlan
 
 	// These are set from cutFreezing on.
 	plan       *gangpb.CheckpointPlan
@@ -147,22 +153,31 @@ func (t *cut) handleLeaderReply(c *Coordinator, reply Reply) {
 
 func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 	presavingHosts := slices.DeleteFunc(c.listHosts(), func(host string) bool { return !c.hosts[host].mayOverflowStaging })
+	prestagingHosts := slices.DeleteFunc(c.listHosts(), func(host string) bool { return !c.hosts[host].needsPrestaging })
+	ranksRunOn := !t.omitsRanks && !t.keepsRanksFrozen() && !c.isHeld()
 	switch delay := plan.Delay.AsDuration(); {
 	case c.isSwitchingOver() || c.placementOperation != t.placementOperation:
 		// The plan may put the second copy of a rank's image on the rank's new host.
 		t.phase = cutDeferred
 	case t.canWait && delay > 0:
 		t.phase, t.planTime = cutDeferred, c.now.Add(delay)
-	case len(presavingHosts) > 0 && t.presave == nil && !t.omitsRanks && !t.keepsRanksFrozen() && !c.isHeld():
+	case len(presavingHosts) > 0 && t.presave == nil && ranksRunOn:
 		t.phase, t.presave = cutPresaving, &presave{startTime: c.now}
 		c.requireHosts(&t.operation, presavingHosts...)
 		step := &workerpb.Presave{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout())}
 		c.runSaveStep(t, presavingHosts, plan, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: step}})
+	case len(prestagingHosts) > 0 && t.prestagingPlan == nil && ranksRunOn && c.migration == nil && !c.job.Spec.IsBatch():
+		t.phase, t.prestagingPlan, t.prestagingTime, t.canWait = cutPrestaging, plan, c.now, false
+		t.presave = cmp.Or(t.presave, &presave{startTime: c.now})
+		c.runStep(t, prestagingHosts, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: &workerpb.Presave{Prestages: true}}})
 	default:
 		t.phase, t.plan, t.freezeTime, t.wasHeld = cutFreezing, plan, c.now, c.isHeld()
 		started := c.newCutEvent(gangpb.EventCheckpointStarted, "", "started")
-		if t.presave != nil {
+		if t.presave != nil && t.presave.storedBytes > 0 {
 			started.Numbers["presaved_bytes"] = float64(t.presave.storedBytes)
+		}
+		if t.prestagingPlan != nil {
+			started.Numbers["prestaging_seconds"] = c.now.Sub(t.prestagingTime).Seconds()
 		}
 		c.emit(started)
 		freeze := newFreezeCommand(nil)
@@ -179,6 +194,8 @@ func (t *cut) completeStep(c *Coordinator, answers results) {
 		for _, answer := range answers {
 			t.presave.storedBytes += answer.StoredBytes
 		}
+	case cutPrestaging:
+		t.handlePlan(c, t.prestagingPlan) // Whatever the ranks write until the freeze is copied again.
 	case cutFreezing:
 		t.phase = cutCapturing
 		c.runStep(t, c.listHosts(), pauseTimeout, newCaptureCommand())

@@ -35,8 +35,8 @@ type hostState struct {
 	// unreachableHosts is that of the newest report.
 	unreachableHosts []string
 	// releaseTime is when the latest commit ended the host's hold.
-	releaseTime        time.Time
-	mayOverflowStaging bool
+	releaseTime                         time.Time
+	mayOverflowStaging, needsPrestaging bool
 	// reportCount counts reports since output was last confirmed.
 	reportCount int
 	// sentSignal is the sequence of the newest signal that the host has, or that is on its way.
@@ -55,7 +55,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	c.detector.overload.RecordAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.configuredTimeout)
 	state.reportUptime, state.workAtRisk = c.detector.uptime, report.WorkAtRisk.AsDuration()
 	state.isSuspected, state.unreachableHosts = false, report.UnreachableHosts
-	state.mayOverflowStaging = report.MayOverflowStaging
+	state.mayOverflowStaging, state.needsPrestaging = report.MayOverflowStaging, report.NeedsPrestaging
 	if host == c.job.Coordinator {
 		c.publication.demand, c.publication.isOutputHeld = report.PublicationDemand, report.IsOutputHeld
 	}

@@ -33,6 +33,7 @@ import (
 //	answer until=NAME                         answer all requests until one named NAME is pending
 //	answer only=NAME | answer except=NAME     leave the other requests, or those named NAME, pending
 //	answer copy=MIB omitted=MIB rate=MIB      what Scan finds for rank 1, and what Probe measures per second
+//	advance DURATION large=(a)                these hosts report ranks that need prestaging
 //	advance DURATION overflowing=(a)          these hosts report too little staging memory
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
@@ -186,6 +187,7 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 			if !slices.Contains(silent, host) {
 				report := &workerpb.Report{Held: slices.Contains(held, host), MayOverflowStaging: slices.Contains(overflowing, host)}
 				report.PublicationDemand = workerpb.PublicationDemand(workerpb.PublicationDemand_value["PUBLICATION_DEMAND_"+strings.ToUpper(getArgument[string](t, data, "publication"))])
+				report.NeedsPrestaging = slices.Contains(getArgument[[]string](t, data, "large"), host)
 				report.IsOutputHeld = data.HasArg("held-output")
 				if data.HasArg("waiting") {
 					report.Samples = s.listWaitSamples(host, getArgument[[]string](t, data, "waiting"), getArgument[[]string](t, data, "finished"))

@@ -137,6 +137,9 @@ func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer spars
 		if saved.machine, err = takeSnapshot(ctx, writer); err != nil {
 			return err
 		}
+		if len(scope.MovingRanks) == 0 {
+			r.recordCopiedBytes(saved.machine.GetChangedBytes())
+		}
 		return r.mount.Flush(ctx)
 	})
 	return tasks.Wait()

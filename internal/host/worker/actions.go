@@ -146,13 +146,18 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.SaveImages:
 		return j.runDetachably(current, func() error { return j.saveImages(current, command.GetSave(), result) })
 	case sequencer.ScanMemory:
-		if command.GetPresave() != nil {
+		if command.GetPresave().GetPrestages() {
+			return j.scanForPrestaging(current)
+		} else if command.GetPresave() != nil {
 			return j.scanForPresave(current)
 		}
 		return j.scanMemory(current, command.GetScan(), result)
 	case sequencer.ObserveMemory:
 		return observeMemory(current)
 	case sequencer.PresaveImages:
+		if command.GetPresave().Prestages {
+			return prestageMemory(current)
+		}
 		return j.runDetachably(current, func() error { return j.presaveImages(current, command.GetPresave(), result) })
 	case sequencer.ProbeSource:
 		return j.probeSource(current, command.GetProbe(), result)

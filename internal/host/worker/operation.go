@@ -27,6 +27,8 @@ type operation struct {
 	omitsRanks bool
 	// series holds, by index, the ranks of which the operation takes images.
 	series map[int]*rankSeries
+	// hasScannedForPrestaging is set from the first of the two scans on.
+	hasScannedForPrestaging bool
 	// probeReference names the image that a migration's source serves for Probe.
 	probeReference []byte
 	// rescueStore is set on the source of a rescue.
@@ -58,6 +60,8 @@ type rankSeries struct {
 	signalSequence uint64
 	// destinationAddress is, in a migration, that of the store to which the images are streamed.
 	destinationAddress string
+	// prestager is set if the pending snapshot is from its ScanForPrestaging.
+	prestager Prestager
 	// isWritten is set once a local Save has made the cut's snapshot the base, which added storedBytes.
 	isWritten   bool
 	storedBytes uint64

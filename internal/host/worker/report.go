@@ -84,6 +84,7 @@ func (j *job) buildReport() *workerpb.Report {
 		j.apply(func(now time.Time) sequencer.Effects { return j.sequencer.SetLacksPeer(now, len(peers) > 0) })
 		report.UnreachableHosts = append(peers, j.volumeLinks.listUnreachableHosts()...)
 		report.MayOverflowStaging = group.GetStagingMemory().mayOverflow()
+		report.NeedsPrestaging = len(j.listPrestagedMembers()) > 0
 	}
 	return report
 }

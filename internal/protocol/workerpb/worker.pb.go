@@ -1101,8 +1101,10 @@ type Presave struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Plan           *gangpb.CheckpointPlan `protobuf:"bytes,1,opt,name=plan" json:"plan,omitempty"`
 	ReplicaTimeout *durationpb.Duration   `protobuf:"bytes,2,opt,name=replica_timeout,json=replicaTimeout" json:"replica_timeout,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Saves nothing, but copies the changed memory of large ranks into staging memory. It ends when they should freeze.
+	Prestages     bool `protobuf:"varint,3,opt,name=prestages" json:"prestages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Presave) Reset() {
@@ -1147,6 +1149,13 @@ func (x *Presave) GetReplicaTimeout() *durationpb.Duration {
 		return x.ReplicaTimeout
 	}
 	return nil
+}
+
+func (x *Presave) GetPrestages() bool {
+	if x != nil {
+		return x.Prestages
+	}
+	return false
 }
 
 // Precopy writes the images of running ranks that the latest Scan has selected.
@@ -2431,6 +2440,8 @@ type Report struct {
 	TransferredBytes uint64 `protobuf:"varint,20,opt,name=transferred_bytes,json=transferredBytes" json:"transferred_bytes,omitempty"`
 	// The host's ranks use much more memory than its staging memory holds.
 	MayOverflowStaging bool `protobuf:"varint,21,opt,name=may_overflow_staging,json=mayOverflowStaging" json:"may_overflow_staging,omitempty"`
+	// A rank changes so much memory that a cut should begin with Presave.prestages.
+	NeedsPrestaging bool `protobuf:"varint,90,opt,name=needs_prestaging,json=needsPrestaging" json:"needs_prestaging,omitempty"`
 	// From the coordinator's host.
 	PublicationDemand PublicationDemand `protobuf:"varint,770,opt,name=publication_demand,json=publicationDemand,enum=gang.worker.v1.PublicationDemand" json:"publication_demand,omitempty"`
 	// From the coordinator's host: a client holds back output until its commit.
@@ -2528,6 +2539,13 @@ func (x *Report) GetTransferredBytes() uint64 {
 func (x *Report) GetMayOverflowStaging() bool {
 	if x != nil {
 		return x.MayOverflowStaging
+	}
+	return false
+}
+
+func (x *Report) GetNeedsPrestaging() bool {
+	if x != nil {
+		return x.NeedsPrestaging
 	}
 	return false
 }
@@ -3040,10 +3058,11 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x12HostAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\b\n" +
-	"\x06Finish\"z\n" +
+	"\x06Finish\"\x98\x01\n" +
 	"\aPresave\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12B\n" +
-	"\x0freplica_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"M\n" +
+	"\x0freplica_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\x12\x1c\n" +
+	"\tprestages\x18\x03 \x01(\bR\tprestages\"M\n" +
 	"\aPrecopy\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12%\n" +
 	"\x0efollows_writes\x18\x02 \x01(\bR\rfollowsWrites\"\xa7\x01\n" +
@@ -3139,7 +3158,7 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\x12\x1a\n" +
 	"\breporter\x18\x06 \x01(\tR\breporter\x121\n" +
 	"\x15is_replica_disk_fault\x18\x14 \x01(\bR\x12isReplicaDiskFault\x12$\n" +
-	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xb5\x04\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xe0\x04\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
@@ -3150,7 +3169,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x12+\n" +
 	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\x12+\n" +
 	"\x11transferred_bytes\x18\x14 \x01(\x04R\x10transferredBytes\x120\n" +
-	"\x14may_overflow_staging\x18\x15 \x01(\bR\x12mayOverflowStaging\x12Q\n" +
+	"\x14may_overflow_staging\x18\x15 \x01(\bR\x12mayOverflowStaging\x12)\n" +
+	"\x10needs_prestaging\x18Z \x01(\bR\x0fneedsPrestaging\x12Q\n" +
 	"\x12publication_demand\x18\x82\x06 \x01(\x0e2!.gang.worker.v1.PublicationDemandR\x11publicationDemand\x12%\n" +
 	"\x0eis_output_held\x18\x83\x06 \x01(\bR\fisOutputHeld\"\xff\x01\n" +
 	"\bRankExit\x12\x12\n" +

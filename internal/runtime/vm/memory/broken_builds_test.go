@@ -15,7 +15,8 @@ func TestBrokenBuildsAreCaught(t *testing.T) {
 	}
 	const directory = "internal/runtime/vm/memory/"
 	defects := map[string]mutation.Substitution{
-		"TestDestinationEqualsMemoryAfterRandomMigrations": {File: directory + "series.go", Old: "reduce(b.delivered)", New: "b.delivered"},
+		"TestDestinationEqualsMemoryAfterRandomMigrations":       {File: directory + "series.go", Old: "reduce(b.delivered)", New: "b.delivered"},
+		"TestCaptureCopiesOnlyWhatHasChangedSinceItWasPrestaged": {File: directory + "prestaging.go", Old: "valid.contains(b.pages)", New: "valid.overlaps(b.pages.getBounds())"},
 		"TestCollapseOfProtectedChunksKeepsOnlyUnchangedOnesClean": {
 			File: directory + "stable_huge_pages.go", Old: "isRead && hash == expected", New: "isRead || hash == expected",
 		},

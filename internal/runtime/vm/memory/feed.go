@@ -47,7 +47,7 @@ func (t *Tracker) planFeedLocked(s *Snapshot, mappings []Mapping, freeze FreezeF
 			writable.add(mapping.getExtent())
 		}
 	}
-	b, fed := &t.bases[MigrationSeries], s.omittable.intersect(writable)
+	b, fed := &t.bases[s.series], s.omittable.intersect(writable)
 	s.feed = &feed{freeze: freeze, changing: s.omitted.intersect(writable).subtract(b.delivered), batchBytes: minFeedBatchBytes}
 	s.omitted, s.omittable = s.omitted.union(fed), nil
 	b.pending = fed.subtract(b.delivered)
@@ -66,7 +66,7 @@ func (s *Snapshot) FollowWrites() {
 	if s.feed != nil {
 		s.feed.mu.Lock()
 		defer s.feed.mu.Unlock()
-		s.feed.follower = newFollower(s.tracker, s.feed.changing, s.feed.freeze)
+		s.feed.follower = newFollower(s.tracker, s.series, s.feed.changing, s.feed.freeze)
 	}
 }
 
@@ -81,7 +81,7 @@ func (s *Snapshot) ListFeedBatch(ctx context.Context, index uint32) ([]sparse.Ex
 	}
 	if int(index) == len(f.batches) {
 		f.adaptBatchSize()
-		batch := s.tracker.takePendingPages(f.batchBytes)
+		batch := s.tracker.takePendingPages(s.series, f.batchBytes)
 		if len(batch) == 0 && f.follower != nil {
 			batch = f.follower.waitForBatch(ctx, f.batchBytes)
 		}
@@ -100,7 +100,7 @@ func (f *feed) adaptBatchSize() {
 }
 
 // takePendingPages skips the pages that have been written since their capture, whose copies would be stale.
-func (t *Tracker) takePendingPages(maxBytes uint64) (batch pageSet) {
+func (t *Tracker) takePendingPages(series Series, maxBytes uint64) (batch pageSet) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	space, err := openAddressSpace(t.pid, os.O_RDONLY)
@@ -108,7 +108,7 @@ func (t *Tracker) takePendingPages(maxBytes uint64) (batch pageSet) {
 		return nil // The process has exited.
 	}
 	defer space.close()
-	b := &t.bases[MigrationSeries]
+	b := &t.bases[series]
 	for len(batch) == 0 && len(b.pending) > 0 {
 		next := b.pending.takePrefix(maxBytes)
 		protected, _ := space.listPages(next.getBounds(), protectedPages) // An error leaves none.

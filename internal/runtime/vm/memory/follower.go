@@ -42,6 +42,7 @@ type followProgress struct {
 
 type follower struct {
 	tracker *Tracker
+	series  Series
 	freeze  FreezeFunc
 	unswept []watchedChunk
 	// backlog holds the swept chunks that are not sent. The newest is last, and will stay unchanged longest.
@@ -53,8 +54,8 @@ type follower struct {
 	hasEnded                        bool
 }
 
-func newFollower(tracker *Tracker, changing pageSet, freeze FreezeFunc) *follower {
-	f := &follower{tracker: tracker, freeze: freeze, hasEnded: freeze == nil}
+func newFollower(tracker *Tracker, series Series, changing pageSet, freeze FreezeFunc) *follower {
+	f := &follower{tracker: tracker, series: series, freeze: freeze, hasEnded: freeze == nil}
 	for _, pages := range changing.splitIntoChunks() {
 		f.unswept = append(f.unswept, watchedChunk{pages: pages})
 	}
@@ -176,7 +177,7 @@ func (f *follower) takeBatch(ctx context.Context, maxBytes uint64) (batch pageSe
 	if len(batch) == 0 {
 		return nil, nil
 	}
-	if batch, err = f.tracker.protectForDelivery(batch); err != nil {
+	if batch, err = f.tracker.protectForDelivery(f.series, batch); err != nil {
 		return nil, err
 	}
 	if err := f.freeze(ctx, nil); err != nil {
@@ -186,7 +187,7 @@ func (f *follower) takeBatch(ctx context.Context, maxBytes uint64) (batch pageSe
 	return batch, nil
 }
 
-func (t *Tracker) protectForDelivery(pages pageSet) (pageSet, error) {
+func (t *Tracker) protectForDelivery(series Series, pages pageSet) (pageSet, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	space, err := openAddressSpace(t.pid, os.O_RDONLY)
@@ -199,7 +200,7 @@ func (t *Tracker) protectForDelivery(pages pageSet) (pageSet, error) {
 	if _, err := space.protectWrittenPages(pages); err != nil {
 		return nil, err
 	}
-	b := &t.bases[MigrationSeries]
+	b := &t.bases[series]
 	b.delivered = b.delivered.union(pages)
 	return pages, nil
 }

@@ -21,7 +21,7 @@ func (s *Snapshot) CountOmittedBytes() uint64 {
 // omitIfRewritten omits a batch of a live snapshot that has mostly been written again since the capture,
 // because its copy would be stale at once. Samples cannot tell that of memory that is swept slowly.
 func (s *Snapshot) omitIfRewritten(pages pageSet) bool {
-	if slices.ContainsFunc(pages, func(extent sparse.Extent) bool { return s.omittable.countBytesWithin(extent) < extent.Length }) {
+	if !s.omittable.contains(pages) {
 		return false
 	}
 	s.liveMu.Lock()

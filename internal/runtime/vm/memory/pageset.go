@@ -1,8 +1,10 @@
 package memory
 
 import (
+	"cmp"
 	"iter"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -79,6 +81,12 @@ func (s pageSet) overlaps(extent sparse.Extent) bool {
 	rest := s.seek(extent.Offset)
 	return len(rest) > 0 && rest[0].Offset < extent.End()
 }
+
+func (s pageSet) contains(other pageSet) bool {
+	return !slices.ContainsFunc(other, func(extent sparse.Extent) bool { return s.countBytesWithin(extent) < extent.Length })
+}
+
+func compareOffsets(a, b sparse.Extent) int { return cmp.Compare(a.Offset, b.Offset) }
 
 func (s pageSet) countBytesWithin(within sparse.Extent) (count uint64) {
 	for _, extent := range s.seek(within.Offset) {

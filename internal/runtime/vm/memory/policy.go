@@ -54,6 +54,8 @@ type chunk struct {
 	// isStable is set while a chunk that was tracked at a checkpoint remains so.
 	isStable     bool
 	backoffCount uint8
+	// isChanging says that the last presave found too many changes. A checkpoint follows too soon to show that they have ended.
+	isChanging   bool
 	sampleHashes [sampleCount]uint32
 	// rewriteTime is when a capture last found that most of the chunk had changed.
 	rewriteTime time.Time
@@ -87,16 +89,18 @@ const (
 	captureIsPrecopy
 	// A presave protects only chunks that have stopped changing. The cut would store any other page a second time.
 	captureIsPresave
+	// Prestaging is a presave that precedes every cut, so a chunk that proves hot backs off as it would in the cut.
+	captureIsPrestaging
 )
 
 // decide advances every chunk that has populated pages, and forgets the others.
 func (p *policy) decide(pages pageStates, reader pageReader, kind captureKind) decision {
-	isLive := kind != captureIsFrozen
+	isLive, marksHot := kind != captureIsFrozen, kind == captureIsFrozen || kind == captureIsPrestaging
 	var result decision
 	now := time.Now()
 	chunks := make(map[uint64]chunk, len(p.chunks))
 	sampler := sampler{reader: reader, populated: pages.populated}
-	keepsHugePages := !isLive && p.hasFewSplitChunks(pages)
+	keepsHugePages := marksHot && p.hasFewSplitChunks(pages)
 	for piece := range pages.populated.split(chunkSize) {
 		extent := sparse.Extent{Offset: piece.Offset - piece.Offset%chunkSize, Length: chunkSize}
 		if _, isDecided := chunks[extent.Offset]; isDecided {
@@ -106,19 +110,25 @@ func (p *policy) decide(pages pageStates, reader pageReader, kind captureKind) d
 		populatedBytes, writtenBytes := pages.countChunkBytes(extent)
 		switch {
 		case isLive && state.isRewritten(now):
-		case isLive && state.mode == chunkIsTracked && kind.isMostlyWritten(populatedBytes, writtenBytes):
+		case !marksHot && state.mode == chunkIsTracked && kind.isMostlyWritten(populatedBytes, writtenBytes):
 			state.mode, state.sampleHashes, state.rewriteTime = chunkIsSampled, sampler.hashSamples(extent.Offset), now
 			result.unprotect.add(extent)
-		case !isLive && state.mode == chunkIsTracked && (kind.isMostlyWritten(populatedBytes, writtenBytes) || keepsHugePages && isSplit(populatedBytes, writtenBytes)):
+		case marksHot && state.mode == chunkIsTracked && (kind.isMostlyWritten(populatedBytes, writtenBytes) || keepsHugePages && isSplit(populatedBytes, writtenBytes)):
 			state.markHot()
 			result.unprotect.add(extent) // This also lets khugepaged restore a huge page.
 		case !isLive && state.mode == chunkIsHot && state.backoffCount > 0:
 			state.backoffCount--
-		case kind == captureIsPresave && state.mode == chunkIsHot && state.backoffCount > 0:
+		case kind.precedesCut() && state.mode == chunkIsHot && state.backoffCount > 0:
 		case state.mode == chunkIsNew && kind == captureIsPrecopy:
 			state.mode = chunkIsTracked
 		case state.mode != chunkIsTracked:
-			state.recordSamples(sampler.hashSamples(extent.Offset), kind.getSampleLimit(pages.huge.overlaps(extent)), now)
+			isHuge := pages.huge.overlaps(extent)
+			limit := kind.getSampleLimit(isHuge)
+			if !isLive && state.isChanging {
+				limit = -1
+			}
+			changedCount := state.recordSamples(sampler.hashSamples(extent.Offset), limit, now)
+			state.isChanging = kind.precedesCut() && changedCount > captureIsFrozen.getSampleLimit(isHuge)
 		}
 		if state.mode == chunkIsTracked && writtenBytes > 0 {
 			result.protect.add(extent)
@@ -181,6 +191,8 @@ func (c *chunk) isRewritten(now time.Time) bool {
 	return c.mode != chunkIsTracked && now.Sub(c.rewriteTime) < minRewrittenTime
 }
 
+func (k captureKind) precedesCut() bool { return k == captureIsPresave || k == captureIsPrestaging }
+
 // isMostlyWritten reports whether a protected chunk costs more in faults than it saves.
 func (k captureKind) isMostlyWritten(populatedBytes, writtenBytes uint64) bool {
 	if k == captureIsPrecopy {
@@ -192,7 +204,7 @@ func (k captureKind) isMostlyWritten(populatedBytes, writtenBytes uint64) bool {
 // getSampleLimit returns how many samples of a chunk may change if it is to be protected.
 func (k captureKind) getSampleLimit(isHuge bool) int {
 	switch {
-	case k == captureIsPresave:
+	case k.precedesCut():
 		return 0
 	case k == captureIsPrecopy:
 		return maxLiveChangedSampleCount
@@ -203,14 +215,14 @@ func (k captureKind) getSampleLimit(isHuge bool) int {
 	}
 }
 
-func (c *chunk) recordSamples(hashes [sampleCount]uint32, limit int, now time.Time) {
-	changedCount := 0
+// recordSamples returns how many samples have changed, or 0 if the chunk had none.
+func (c *chunk) recordSamples(hashes [sampleCount]uint32, limit int, now time.Time) (changedCount int) {
 	for index, hash := range hashes {
-		if hash != c.sampleHashes[index] {
+		if c.mode == chunkIsSampled && hash != c.sampleHashes[index] {
 			changedCount++
 		}
 	}
-	if c.mode == chunkIsSampled && changedCount > maxLiveChangedSampleCount {
+	if changedCount > maxLiveChangedSampleCount {
 		c.rewriteTime = now
 	}
 	if c.mode == chunkIsSampled && changedCount <= limit {
@@ -218,6 +230,7 @@ func (c *chunk) recordSamples(hashes [sampleCount]uint32, limit int, now time.Ti
 	} else {
 		c.mode, c.sampleHashes = chunkIsSampled, hashes
 	}
+	return changedCount
 }
 
 // sampler hashes the same pseudorandom pages of a chunk at every capture.

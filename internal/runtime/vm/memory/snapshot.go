@@ -16,20 +16,21 @@ import (
 // the first of those two do nothing. Its methods must not be called concurrently.
 type Snapshot struct {
 	stagedPages
-	tracker      *Tracker
-	series       Series
-	access       readAccess
-	populated    pageSet // Without the borrowed pages.
-	guards       pageSet
-	private      pageSet
-	removed      pageSet // Pages of the base image that are no longer populated, or not worth sending.
-	omitted      pageSet
-	stable       pageSet
-	changedBytes uint64
-	isFinished   bool
+	tracker        *Tracker
+	series         Series
+	access         readAccess
+	populated      pageSet // Without the borrowed pages.
+	guards         pageSet
+	private        pageSet
+	removed        pageSet // Pages of the base image that are no longer populated, or not worth sending.
+	omitted        pageSet
+	stable         pageSet
+	changedBytes   uint64
+	prestagedBytes uint64
+	isFinished     bool
 	// deferredBytes is the size of the pages that Options.DefersPages left out.
 	deferredBytes uint64
-	// feed is nil unless the snapshot is a live one of MigrationSeries. It has pendingBytes to list.
+	// feed is nil unless the snapshot is a live one of MigrationSeries, or has Options.Prestages. It has pendingBytes to list.
 	feed         *feed
 	pendingBytes uint64
 	delivered    pageSet
@@ -118,6 +119,9 @@ func (s *Snapshot) finish(isAccepted bool) {
 // GetChangedBytes returns the size of the copied pages, and of those that the feed would list without FollowWrites.
 // It includes untracked pages that did not change.
 func (s *Snapshot) GetChangedBytes() uint64 { return s.changedBytes + s.pendingBytes }
+
+// GetPrestagedBytes returns the part of GetChangedBytes that was copied before the process was frozen.
+func (s *Snapshot) GetPrestagedBytes() uint64 { return s.prestagedBytes }
 
 // ListStablePages returns the addresses of memory that changed little between checkpoints.
 func (s *Snapshot) ListStablePages() []sparse.Extent { return slices.Clone(s.stable) }

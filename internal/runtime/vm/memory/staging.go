@@ -27,6 +27,9 @@ type batchReader func(pages pageSet, buffer []byte) error
 func (s *stagedPages) stagePages(ctx context.Context, read batchReader, overflow sparse.Writer) error {
 	return runInParallel(ctx, countCopyWorkers(), len(s.batches), func(ctx context.Context, index int) error {
 		batch := &s.batches[index]
+		if batch.data != nil {
+			return nil // It was prestaged.
+		}
 		batch.data = s.pool.acquireBlock()
 		switch {
 		case batch.data != nil:

@@ -64,6 +64,8 @@ type Options struct {
 	// IsPresave makes a Live capture with OmitsPages leave out all that has changed since the previous capture, which may
 	// have been discarded. The image keeps the older contents of those pages.
 	IsPresave bool
+	// Prestages gives a presave a feed, for Snapshot.Prestage.
+	Prestages bool
 	// Live says that the process is running. Snapshot.WriteTo then reads the pages from it, while
 	// the other series may be captured. Their contents are fuzzy, and the next capture corrects them.
 	Live bool
@@ -83,6 +85,8 @@ func (o Options) getKind() captureKind {
 	switch {
 	case !o.Live:
 		return captureIsFrozen
+	case o.Prestages:
+		return captureIsPrestaging
 	case o.IsPresave:
 		return captureIsPresave
 	default:
@@ -101,6 +105,7 @@ type Tracker struct {
 	policy      policy
 	registered  pageSet // Registered with userfaultfd, unless the process has replaced the mapping since.
 	bases       [seriesCount]base
+	prestaged   stagedPages // See prestaging.go.
 	// reductionCount increases whenever the clean pages of a base or snapshot may shrink or be replaced.
 	reductionCount uint64
 }
@@ -132,6 +137,7 @@ func NewTracker(pid int, file *os.File, region int) (*Tracker, error) {
 func (t *Tracker) Close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.dropPrestagedLocked()
 	if t.userfaultfd != nil {
 		t.userfaultfd.close()
 		t.userfaultfd = nil
@@ -178,6 +184,9 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 	}
 	if err := validateMappings(mappings); err != nil {
 		return nil, err
+	}
+	if options.Live && options.Series == CheckpointSeries {
+		t.dropPrestagedLocked()
 	}
 	// The files are opened each time, because they refer to an address space, which execve replaces.
 	space, err := openAddressSpace(t.pid, os.O_RDONLY)
@@ -235,16 +244,22 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 			tracked = tracked.subtract(pages.rewritten)
 		}
 		snapshot.omittable, snapshot.omitted = snapshot.omitted.intersect(tracked), snapshot.omitted.subtract(tracked)
-		if options.Series == MigrationSeries && !options.DefersPages {
+		if options.Series == MigrationSeries && !options.DefersPages || options.Prestages {
 			t.planFeedLocked(snapshot, mappings, options.Freeze)
 		}
 		if !options.IsPresave { // Their older contents would only occupy the link.
 			snapshot.removed = snapshot.removed.union(snapshot.omitted)
 		}
 	}
-	snapshot.delivered = previous.delivered.intersect(snapshot.omitted)
+	if options.Series == MigrationSeries {
+		snapshot.delivered = previous.delivered.intersect(snapshot.omitted)
+	}
 	copied := changed.subtract(snapshot.omitted)
 	snapshot.clean, snapshot.changedBytes = pages.populated, copied.countBytes()
+	if !options.Live && options.Series == CheckpointSeries {
+		snapshot.batches, copied = t.takePrestagedLocked(copied)
+		snapshot.prestagedBytes = snapshot.changedBytes - copied.countBytes()
+	}
 	for _, batchPages := range copied.splitIntoBatches(blockSize) {
 		snapshot.batches = append(snapshot.batches, batch{pages: batchPages})
 	}

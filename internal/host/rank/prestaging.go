@@ -1,0 +1,48 @@
+package rank
+
+import (
+	"context"
+
+	"github.com/gang-cluster/gang/internal/host/worker"
+	"github.com/gang-cluster/gang/internal/runtime/vm"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// EstimateCopiedBytes implements worker.Prestager.
+func (r *Rank) EstimateCopiedBytes() uint64 {
+	memoryBytes := r.sumMemoryBytes()
+	return (memoryBytes - min(memoryBytes, r.unchangedBytes.Load())) / uint64(len(r.members))
+}
+
+func (r *Rank) sumMemoryBytes() (byteCount uint64) {
+	for _, m := range r.members {
+		byteCount += m.memoryBytes.Load()
+	}
+	return byteCount
+}
+
+// recordCopiedBytes takes the changed memory of a checkpoint.
+func (r *Rank) recordCopiedBytes(byteCount uint64) {
+	memoryBytes := r.sumMemoryBytes()
+	r.unchangedBytes.Store(memoryBytes - min(memoryBytes, byteCount))
+}
+
+// ScanForPrestaging implements worker.Prestager.
+func (r *Rank) ScanForPrestaging(ctx context.Context, writer sparse.Writer) (worker.Snapshot, error) {
+	return r.captureRunning(ctx, writer, (*vm.VM).ScanForPrestaging)
+}
+
+// Prestage implements worker.Prestager.
+func (r *Rank) Prestage(ctx context.Context, scanned worker.Snapshot) error {
+	if machine := scanned.(*snapshot).machine; machine != nil {
+		return machine.Prestage(ctx)
+	}
+	return nil
+}
+
+// DropPrestaged implements worker.Prestager.
+func (r *Rank) DropPrestaged() {
+	if machine := r.getMachine(); machine != nil {
+		machine.DropPrestaged()
+	}
+}

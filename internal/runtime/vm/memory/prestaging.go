@@ -1,0 +1,86 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"slices"
+)
+
+// A capture of a frozen process need not copy the pages that a feed of CheckpointSeries has already brought into staging
+// memory, and that have stayed protected since. See journal/short-pauses.md.
+
+// Prestage copies the feed of a snapshot with Options.Prestages into its pool, until the pool is full. It returns when the
+// process should be frozen. The caller then discards the snapshot, and calls Capture or DropPrestaged.
+func (s *Snapshot) Prestage(ctx context.Context) error {
+	if s.feed == nil {
+		return nil
+	}
+	s.FollowWrites()
+	for index := uint32(0); ; index++ {
+		listed, err := s.ListFeedBatch(ctx, index)
+		if err != nil || len(listed) == 0 {
+			return errors.Join(err, ctx.Err())
+		}
+		parts := pageSet(listed).splitIntoBatches(blockSize)
+		err = runInParallel(ctx, countCopyWorkers(), len(parts), func(_ context.Context, index int) error { return s.prestageBatch(parts[index]) })
+		if errors.Is(err, ErrPoolExhausted) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Snapshot) prestageBatch(pages pageSet) error {
+	data := s.pool.acquireBlock()
+	if data == nil {
+		return ErrPoolExhausted
+	}
+	s.readFedPages(pages, data[:pages.countBytes()])
+	t := s.tracker
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.prestaged.pool, t.prestaged.batches = s.pool, append(t.prestaged.batches, batch{pages: pages, data: data})
+	if t.userfaultfd == nil {
+		t.dropPrestagedLocked() // The tracker is closed.
+	}
+	return nil
+}
+
+// takePrestagedLocked returns the batches that are unchanged and lie within copied, and the rest of copied.
+func (t *Tracker) takePrestagedLocked(copied pageSet) (taken []batch, rest pageSet) {
+	valid := t.bases[CheckpointSeries].delivered.intersect(copied)
+	var extents, covered pageSet
+	t.prestaged.batches = slices.DeleteFunc(t.prestaged.batches, func(b batch) bool {
+		isValid := valid.contains(b.pages)
+		if isValid {
+			taken, extents = append(taken, b), append(extents, b.pages...)
+		}
+		return isValid
+	})
+	t.dropPrestagedLocked()
+	slices.SortFunc(extents, compareOffsets)
+	for _, extent := range extents {
+		covered.add(extent)
+	}
+	return taken, copied.subtract(covered)
+}
+
+// DropPrestaged frees what Prestage has copied and no capture has used.
+func (t *Tracker) DropPrestaged() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dropPrestagedLocked()
+}
+
+// dropPrestagedLocked also unprotects the memory that keeps changing, whose next write would split a huge page.
+func (t *Tracker) dropPrestagedLocked() {
+	t.prestaged.releaseBlocks()
+	b := &t.bases[CheckpointSeries]
+	if len(b.delivered) > 0 && t.userfaultfd != nil {
+		for _, extent := range t.policy.listChunks(func(c chunk) bool { return c.mode != chunkIsTracked }).intersect(t.registered) {
+			_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
+		}
+	}
+	b.delivered, b.pending = nil, nil
+}

@@ -1,0 +1,36 @@
+package vm
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// ScanForPrestaging is Presave for a snapshot that is not written. The caller may call Prestage, and then discards it.
+func (vm *VM) ScanForPrestaging(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	return vm.captureRunning(ctx, writer, memory.Options{Series: memory.CheckpointSeries, IsPresave: true, Prestages: true, Pool: vm.config.Pool})
+}
+
+// Prestage copies the changed memory of the running VM into staging memory, during one sweep of the guest over it.
+// The next Snapshot copies only what has been written since. DropPrestaged must follow.
+func (s *Snapshot) Prestage(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, pages := range s.pages {
+		tasks.Go(func() error { return pages.Prestage(ctx) })
+	}
+	return tasks.Wait()
+}
+
+// DropPrestaged frees the staging memory of Snapshot.Prestage that no later snapshot has taken.
+func (vm *VM) DropPrestaged() {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	for _, tracked := range vm.trackers {
+		tracked.tracker.DropPrestaged()
+	}
+}
