@@ -94,5 +94,6 @@ A filter cannot tell such a program from the loader. Options:
 | Stop such a process at every call | It slows each message. Not built |
 | **Notify every `stat` that the guest library has not marked** | Chosen. It also covers inline calls, such as Go's. The loader's calls are passed on without a stop, and [are repeated after `EINTR`](shared-tracer.md#modules-that-glibc-loads) |
 
-When the guest library's log is full, it leaves the call unmarked, and the agent records the file. Beyond 32,768 paths, a snapshot looks up those that were examined since the
+When the guest library's log is full, it leaves the call unmarked, and the agent records the file. At first that began at 32,768 files, and `find /usr` took over 60 s instead of 4. The log
+now has 32 segments of that size, which a process maps as they come into use. Beyond 32,768 paths, a snapshot looks up those that were examined since the
 last one and 32,768 others in turn. So a replacement that the guest has not seen can be noticed a few checkpoints late, as one after the last checkpoint is never.

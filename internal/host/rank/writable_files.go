@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
 )
 
 // maxWritableBytes exceeds the size of the guest's file cache, stat log and timing pages.
-const maxWritableBytes = 96 << 20
+const maxWritableBytes = 96<<20 + fileview.StatLogBytes
 
 // getWritableDirectory returns the directory of the agent's files that the guest can write to.
 func (r *Rank) getWritableDirectory() string { return filepath.Join(r.directory, "writable") }

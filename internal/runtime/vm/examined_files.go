@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +24,8 @@ type examinedFiles struct {
 	// isKnown holds the files that need no further record. Inode number 0 stands for all files of a device.
 	isKnown map[fileview.Key]bool
 	paths   []string // since the last snapshot
+	// entryCounts holds how often the last snapshot found each path in the log of the guest library.
+	entryCounts map[string]int
 }
 
 // IsSandboxInit reports whether a host TID is that of the thread from which a VM's guests are forked. It shares their seccomp filter.
@@ -108,7 +109,15 @@ func (vm *VM) addExaminedPaths() (err error) {
 	if vm.config.StatLogPath != "" {
 		logged, err = fileview.ReadStatLog(vm.config.StatLogPath)
 	}
-	for _, path := range slices.Concat(vm.examined.paths, logged) {
+	// A thread can be frozen before it has filled its entry, so the new entries need not be the last.
+	added, entryCounts := vm.examined.paths, make(map[string]int, len(logged))
+	for _, path := range logged {
+		if entryCounts[path]++; entryCounts[path] > vm.examined.entryCounts[path] {
+			added = append(added, path)
+		}
+	}
+	vm.examined.entryCounts = entryCounts
+	for _, path := range added {
 		delete(vm.identities.described, path) // The guest may have seen another file there.
 		if vm.identities.hostPaths[path] || path != filepath.Clean(path) {
 			continue

@@ -12,11 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The layout of struct stat_log in guest/src/stat_log.c.
+// The layout of struct segment in guest/src/stat_log.c.
 const (
-	maxFileSystemCount = 32
-	statLogTextOffset  = 2*8 + 4*maxFileSystemCount + 8<<16
-	statLogTextBytes   = 4 << 20
+	maxFileSystemCount  = 32
+	statLogTextOffset   = 2*8 + 4*maxFileSystemCount + 8<<16
+	statLogTextBytes    = 4 << 20
+	statLogSegmentBytes = 5 << 20
+
+	// StatLogBytes is the size of the log, which is sparse.
+	StatLogBytes = 32 * statLogSegmentBytes
 )
 
 // ignoredFileSystems are the types whose inode numbers come from a server, or describe the kernel's objects.
@@ -39,7 +43,7 @@ func HasLocalInodeNumbers(fileSystem *unix.Statfs_t) bool {
 func CreateStatLog(path string) error {
 	header, err := binary.Append(make([]byte, 2*8), binary.NativeEndian, ignoredFileSystems)
 	// Guests run as other users, so the mode must not depend on the umask.
-	return errors.Join(err, os.WriteFile(path, header, 0o600), os.Chmod(path, 0o666), os.Truncate(path, statLogTextOffset+statLogTextBytes))
+	return errors.Join(err, os.WriteFile(path, header, 0o600), os.Chmod(path, 0o666), os.Truncate(path, StatLogBytes))
 }
 
 // ReadStatLog returns the guest paths in a file from CreateStatLog. One may be incomplete, or made up by the guest.
@@ -49,15 +53,22 @@ func ReadStatLog(path string) ([]string, error) {
 		return nil, err
 	}
 	defer file.Close()
-	var length uint64
-	err = binary.Read(file, binary.NativeEndian, &length)
-	text := make([]byte, min(length, statLogTextBytes))
-	if err == nil {
-		_, err = file.ReadAt(text, statLogTextOffset)
+	var paths []string
+	for offset := int64(0); offset < StatLogBytes; offset += statLogSegmentBytes {
+		var length uint64
+		segment := io.NewSectionReader(file, offset, statLogSegmentBytes)
+		err = binary.Read(segment, binary.NativeEndian, &length)
+		text := make([]byte, min(length, statLogTextBytes))
+		if err == nil {
+			_, err = segment.ReadAt(text, statLogTextOffset)
+		}
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+		if length == 0 {
+			break
+		}
+		paths = append(paths, strings.FieldsFunc(string(text), func(character rune) bool { return character == 0 })...)
 	}
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	}
-	paths := strings.FieldsFunc(string(text), func(character rune) bool { return character == 0 })
 	return slices.DeleteFunc(paths, func(path string) bool { return path[0] != '/' }), nil
 }

@@ -184,9 +184,15 @@ func CreateTableFile(path string) error {
 	return errors.Join(os.WriteFile(path, nil, 0o644), os.Chmod(path, 0o644), os.Truncate(path, tableFileSize))
 }
 
+// isImplied reports whether a file would get the same identity from the entry of its device, as on the host that it came from.
+func (t *Table) isImplied(native Key) bool {
+	device, found := t.entries[Key{Device: native.Device}]
+	return found && native.Inode != 0 && t.entries[native].guest == Identity{Key: Key{device.guest.Device, native.Inode + device.guest.Inode}}
+}
+
 // Publish writes the table into a file from CreateTableFile, while no guest runs.
 func (t *Table) Publish(path string) error {
-	keys := slices.SortedFunc(maps.Keys(t.entries), compareKeys)
+	keys := slices.DeleteFunc(slices.SortedFunc(maps.Keys(t.entries), compareKeys), t.isImplied)
 	count := min(len(keys), maxPublishedCount)
 	// The first word tells a guest that was stopped during a lookup that the table is another one.
 	words := []uint64{rand.Uint64() | 1, uint64(count), uint64(len(keys) - count)}
