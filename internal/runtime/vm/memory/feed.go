@@ -18,10 +18,11 @@ import (
 // keeps a page only while every snapshot's ListDeliveredPages confirms it, so the tracker need not know what has arrived.
 
 const (
-	// The size of a batch follows the link, so that the destination asks for the next after about feedInterval.
-	feedInterval      = 25 * time.Millisecond
+	// The size of a batch follows the link, so that the destination asks for the next after about feedInterval. A follower
+	// stops the process for 2 ms in each, and leaves about one to the freeze.
+	feedInterval      = 40 * time.Millisecond
 	minFeedBatchBytes = chunkSize
-	maxFeedBatchBytes = 128 << 20
+	maxFeedBatchBytes = 256 << 20
 )
 
 type feed struct {
