@@ -108,6 +108,10 @@ var defects = []defect{
 		{File: "internal/host/worker/shared.go", Old: "description.Checkpoint.GetLogs(); saved != nil", New: "description.Checkpoint.GetLogs(); false"},
 	}, restartAfterMoreSteps, PromiseSaved, nil},
 
+	{"huge page moved in part", []mutation.Substitution{
+		{File: "internal/runtime/vm/restore_huge_pages.go", Old: "source+offset, part.Length,", New: "source+offset, part.Length/2,"},
+	}, restartAfterMoreSteps, PromiseOutput, nil},
+
 	{"one slot too many", []mutation.Substitution{
 		{File: "internal/app/daemon/agent.go", Old: "int(a.ReservedCPUCount),\n", New: "int(a.ReservedCPUCount) + 1,\n"},
 	}, func(*injection) {}, PromiseCapacity, nil},
