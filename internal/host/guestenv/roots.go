@@ -17,7 +17,7 @@ func listRootMounts(spec *gangpb.JobSpec, source string) []sandbox.Mount {
 	return mounts
 }
 
-// ListMountPoints returns jobfs.ClientConfig.MountPoints.
+// ListMountPoints returns fsclient.Config.MountPoints.
 func ListMountPoints(spec *gangpb.JobSpec) (jobPaths []string) {
 	for _, name := range spec.HostTrees {
 		jobPaths = append(jobPaths, dirformat.GetJobPath(spec.WorkingDirectory, name))
