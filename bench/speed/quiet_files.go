@@ -108,8 +108,8 @@ func (r fileRunner) runCase(ctx context.Context, program string, c fileCase) (mi
 		return 0, err
 	}
 	result, err := runGuest(ctx, r.start, directory, c.listArguments(program))
-	if c.operation == "leave" { // The figure is the time that the job takes to save and return these files.
-		return result.endTime, err
+	if c.operation == "leave" { // The figure is the rest of the command's time, in which it saves and returns these files.
+		return result.latency + result.endTime - computeAverage(result.printed), err
 	}
 	return computeAverage(result.printed), err
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsvolume"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 	"github.com/gang-cluster/gang/internal/storage/store"
 	"github.com/gang-cluster/gang/internal/storage/store/vfs"
@@ -164,8 +165,9 @@ func (s *fakeSnapshot) Discard()             { s.rank.update(func(state *rankSta
 
 // fakeGroup implements worker.Group, and keeps the newest copy of each rank.
 type fakeGroup struct {
-	mu    sync.Mutex
-	ranks map[int]*fakeRank
+	volume atomic.Pointer[fsvolume.Volume]
+	mu     sync.Mutex
+	ranks  map[int]*fakeRank
 }
 
 func (g *fakeGroup) AddRank(_ context.Context, index int, isRestored bool) (worker.Rank, error) {
@@ -251,7 +253,10 @@ func (h *harness) startHost(name string) *testHost {
 	group := &fakeGroup{ranks: map[int]*fakeRank{}}
 	host := worker.NewHost(worker.Config{
 		Name: name, Directory: h.t.TempDir(), Store: blocks, Logger: slog.New(slog.DiscardHandler),
-		OpenGroup:          func(worker.GroupConfig) (worker.Group, error) { return group, nil },
+		OpenGroup: func(config worker.GroupConfig) (worker.Group, error) {
+			group.volume.Store(config.Volume)
+			return group, nil
+		},
 		ProbeStreamAddress: func(context.Context, string) error { return h.probeError },
 		Ping:               func(context.Context, string) error { return nil },
 	})

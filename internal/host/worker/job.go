@@ -191,6 +191,9 @@ func (j *job) openGroup(description *gangpb.Job) error {
 	if pacer, ok := group.(IOPacer); ok && description.Spec.IsBatch() {
 		j.ioPacer.Store(&pacer)
 	}
+	if !description.Spec.IsBatch() {
+		j.actions.Go(func() { j.presaveVolume(files) })
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.group, j.spec, j.volume = group, description.Spec, files

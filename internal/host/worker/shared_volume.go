@@ -32,6 +32,8 @@ type volume struct {
 	pinned    map[uint64]*workerpb.VolumeCopies
 	// replica is the host of the second copy of the newest pinned image.
 	replica string
+	// presaveTarget is nil before the first cut, and after a failed presave.
+	presaveTarget *presaveTarget
 }
 
 func (j *job) newVolume(description *gangpb.Job) *volume {
@@ -193,14 +195,19 @@ func (v *volume) selectReplica(plan *gangpb.CheckpointPlan, ranks []int) string 
 // writes, because the final snapshot of a migration would wait for that paced stream.
 func (s *saver) startVolume() {
 	snapshot, j := s.current.volumeSnapshot, s.job
-	if snapshot == nil {
-		return
-	}
 	if len(s.current.volumeRanks) == 0 {
-		s.tasks.Go(func() error { return fmt.Errorf("host %s has files of the job directory but no rank", j.config.Name) })
+		if snapshot != nil {
+			s.tasks.Go(func() error { return fmt.Errorf("host %s has files of the job directory but no rank", j.config.Name) })
+		}
 		return
 	}
 	replica := j.volume.selectReplica(s.plan, s.current.volumeRanks)
+	j.volume.mu.Lock()
+	j.volume.presaveTarget = &presaveTarget{store.Generation{Incarnation: j.incarnation, Operation: s.current.number}, replica, s.plan.Addresses[replica].GetControl()}
+	j.volume.mu.Unlock()
+	if snapshot == nil {
+		return
+	}
 	write := func(ctx context.Context, _ string) (*store.Image, uint64, error) {
 		return writeVolume(ctx, j.newImageSeries(), snapshot, j.volume.recordImage)
 	}

@@ -39,6 +39,7 @@ func (v *Volume) Snapshot() (*Snapshot, error) {
 	if err := context.Cause(v.Context); err != nil || len(v.objects) == 0 {
 		return nil, err
 	}
+	v.growthBytes.Store(0)
 	s := &Snapshot{volume: v, generation: v.generation.Add(1) - 1, isFirst: make(chan struct{})}
 	for _, objects := range v.objects {
 		for _, o := range objects {

@@ -43,6 +43,8 @@ type Volume struct {
 	failureOnce sync.Once
 	// generation is that of the layers that may change.
 	generation atomic.Uint64
+	// growthBytes is by how much the sum of the objects' ends has risen since the last snapshot.
+	growthBytes atomic.Int64
 	// deletions counts the goroutines that free objects.
 	deletions sync.WaitGroup
 
@@ -155,6 +157,7 @@ func (v *Volume) releaseLocked(objects ...*object) {
 	}
 	free := func() {
 		for _, o := range unused {
+			v.growthBytes.Add(-int64(o.end))
 			o.replaceLayers(math.MaxUint64, nil, 0)
 		}
 	}
@@ -222,6 +225,20 @@ func (v *Volume) measureDiskUse() (byteCount uint64) {
 	return byteCount
 }
 
+// HasNewOutput reports whether no snapshot is open, at least minBytes are in none, and half of those have made the volume larger.
+// Saving files that replace earlier ones would only fill the store.
+func (v *Volume) HasNewOutput(minBytes uint64) bool {
+	v.mu.Lock()
+	hasSnapshot := len(v.snapshots) > 0
+	v.mu.Unlock()
+	growthBytes := uint64(max(0, v.growthBytes.Load()))
+	if hasSnapshot || 2*growthBytes < minBytes {
+		return false
+	}
+	unsavedBytes := v.measureDiskUse()
+	return unsavedBytes >= minBytes && 2*growthBytes >= unsavedBytes
+}
+
 // WriteAt stores data in an object of inode. The object was all zeros from previousEnd on.
 func (v *Volume) WriteAt(inode uint64, data []byte, offset uint64) (id, previousEnd uint64, err error) {
 	if admit := v.Config.AdmitWrite; admit != nil {
@@ -244,6 +261,7 @@ func (v *Volume) WriteAt(inode uint64, data []byte, offset uint64) (id, previous
 	file := o.getFile()
 	err = file.WriteAt(v.Context, &blockmap.Backing{Scratch: o.scratch, Image: o.image.getReader(), Generation: v.generation.Load()}, data, offset)
 	previousEnd, o.layers, o.end = o.end, file.Layers, max(o.end, offset+uint64(len(data)))
+	v.growthBytes.Add(int64(o.end - previousEnd))
 	return o.ID, previousEnd, v.fail(err)
 }
 
