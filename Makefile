@@ -55,7 +55,7 @@ build/gang-%: | setup-go
 	rm -rf $@.source
 
 test-broken-simulation: ## Require that the simulation catches each deliberately broken build
-	go test -json -count 1 -timeout 30m ./test/simulation -run Broken -broken-builds | $(CHECK_SKIPS)
+	go test -json -count 1 -timeout 30m ./test/simulation ./internal/storage/jobfs -run Broken -broken-builds | $(CHECK_SKIPS)
 
 # A cluster needs about two cores.
 test-broken-faults: setup ## Require that the fault tests catch each deliberately broken build; needs root

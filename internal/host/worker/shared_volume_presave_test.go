@@ -19,7 +19,7 @@ func TestCutInheritsPresavedOutputAndHasLaterChanges(t *testing.T) {
 		default:
 		}
 	}))
-	volume, expected := h.a.fakeGroup.volume.Load(), make([]byte, outputBytes)
+	volume, expected := h.a.volume.Load(), make([]byte, outputBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
 	id, _, err := volume.WriteAt(inode, expected, 0)
 	h.check(err)

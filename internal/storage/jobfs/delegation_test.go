@@ -93,6 +93,15 @@ func TestDelegatedLiveDirectoryShowsArrivalsAndKeepsSharedLogs(t *testing.T) {
 	RunOnHost(base, "rm listed arrival")
 	ExpectEqual(t, "the changed files", mount.RunScript(t, "cat listed arrival"), "changed changed")
 
+	// The server finds the other name of a changed file without a lookup.
+	RunOnHost(base, "mkdir other; echo original >other/first")
+	mount.RunScript(t, "cat other/first")
+	createDelegated(job, mount, "linked")
+	RunOnHost(base, "ln other/first twin")
+	mount.RunScript(t, "echo modified 1<>other/first")
+	RunOnHost(base, "rm twin")
+	ExpectEqual(t, "the hard link", mount.RunScript(t, "cat twin"), "modified")
+
 	createDelegated(job, mount, "third")
 	Check(inspectServer(job, func(*Server) error {
 		descriptor := mount.open("log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
