@@ -28,6 +28,12 @@ func (z *Zones) GetSignals() *stragglerpb.HostSignals {
 	signals.NeighborNanoseconds = int64(m.signals.neighborTime)
 	signals.StealNanoseconds = int64(m.signals.steal)
 	signals.CommodityNanoseconds = int64(m.previous.commodity)
+	for _, usage := range signals.Neighbors {
+		// A neighbor cgroup is a suspect as the zone is, or its harm through a shared cache would have no explanation.
+		if slices.Contains(z.config.NeighborCgroups, usage.Name) {
+			signals.CommodityNanoseconds += usage.CpuNanoseconds
+		}
+	}
 	signals.DiskRequestNanoseconds = int64(m.previous.diskRequests)
 	if z.home.zonesOverlap {
 		signals.HousekeepingNanoseconds = int64(m.previous.agent)
