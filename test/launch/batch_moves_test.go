@@ -105,12 +105,30 @@ func TestBatchJobs(t *testing.T) {
 	f := fixture{testcluster.New(t, testcluster.Options{HostCount: 2})}
 	for name, check := range map[string]func(*testing.T){
 		"UnsavableJobRunsOnAndPublishes":    f.checkUnsavableBatchJob,
+		"ScanOfManyFilesStopsTheRecording":  f.checkBatchScan,
 		"RenameIntoAnotherRootKeepsParents": f.checkBatchRename,
 		"ReplacedFileIsNeverReadOnly":       f.checkReplacedBatchFile,
 		"EndsAreThoseOfAShell":              f.checkBatchEnds,
 	} {
 		t.Run(name, check)
 	}
+}
+
+// checkBatchScan makes the raw system call, as a static program does, and as the guest library does once its log is full.
+func (f fixture) checkBatchScan(t *testing.T) {
+	job := f.newBatchJob(t, "scan").submit(`python3 -uc '
+import ctypes, os, time
+SYS_stat, status = 4, ctypes.create_string_buffer(256)
+results = {ctypes.CDLL(None).syscall(SYS_stat, b"/usr", status) for _ in range(5000)}
+print("waiting for end")
+while not os.path.exists(os.environ["GATES"] + "/end"): time.sleep(0.05)
+print(results, int.from_bytes(status[8:16], "little") == os.stat("/usr").st_ino, file=open("result", "w"))'`)
+	job.waitAtGate("end")
+	if _, err := f.Run(t.Context(), "migrate", job.name, "0"); err == nil || !strings.Contains(err.Error(), "inode numbers") {
+		t.Errorf("migrate gives the error %v, expected one that names the inode numbers", err)
+	}
+	job.openGate("end")
+	job.expectResult("{0} True\n")
 }
 
 // checkUnsavableBatchJob holds a connection between IPv4 and a dual-stack listener, as a JVM does.

@@ -30,6 +30,9 @@ const (
 	mountCheckInterval = 2 * time.Second
 )
 
+// maxBatchStatCount observed calls cost about a second. A job that scans more files keeps its speed instead of its mobility.
+const maxBatchStatCount = 4096
+
 // resourceGroup is the processes of one rank: a *zone.Slot or a *zone.BatchGroup.
 type resourceGroup interface {
 	Attach(pid int) error

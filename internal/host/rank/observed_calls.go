@@ -8,6 +8,9 @@ import (
 // delegateObservedSyscalls precedes a launch. A restored VM translates, and so observes, these calls and more.
 func (r *Rank) delegateObservedSyscalls() {
 	r.vmConfig.Sandbox.TranslatedSyscalls = vm.ObservedSyscalls
+	if r.getSpec().IsBatch() {
+		r.vmConfig.MaxObservedStatCount = maxBatchStatCount
+	}
 	r.endpoint.Delegate(vm.ObservedSyscalls, func(call vnet.DelegatedCall) {
 		if threadID, _, _ := call.GetRequest(); r.getMachine() == nil && vm.IsSandboxInit(threadID) {
 			call.RunNatively() // The launch waits for it.

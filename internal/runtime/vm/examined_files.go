@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -19,8 +20,10 @@ import (
 // ObservedSyscalls are the calls for ServeObservedSyscall. A VM that was never restored needs them in Sandbox.TranslatedSyscalls.
 var ObservedSyscalls = append(fileview.ListStatSyscalls(), unix.SYS_MREMAP)
 
-// examinedFiles is what serveStat has recorded. Only the tracer's thread accesses it.
+// examinedFiles is what serveStat has recorded. Only the tracer's thread accesses it, except for callCount.
 type examinedFiles struct {
+	// callCount counts towards Config.MaxObservedStatCount.
+	callCount atomic.Uint64
 	// isKnown holds the files that need no further record. Inode number 0 stands for all files of a device.
 	isKnown map[fileview.Key]bool
 	paths   []string // since the last snapshot
@@ -43,9 +46,24 @@ func (vm *VM) ServeObservedSyscall(call fileview.Call) {
 		call.RunNatively()
 	case vm.view.GetTable() == nil && procfs.IsInLoader(threadID, call.GetInstructionPointer()):
 		call.RunNatively() // The loader keeps only the numbers of files that it maps.
+	case vm.countObservedStat():
+		call.RunNatively()
 	default:
 		vm.serveStat(call)
 	}
+}
+
+// countObservedStat reports whether the VM has exceeded Config.MaxObservedStatCount, and thus needs no more records.
+func (vm *VM) countObservedStat() (isExceeded bool) {
+	limit := vm.config.MaxObservedStatCount
+	if limit == 0 {
+		return false
+	}
+	count := vm.examined.callCount.Add(1)
+	if count == limit+1 && vm.config.StatLogPath != "" {
+		_ = fileview.StopStatLog(vm.config.StatLogPath) // Otherwise the guest's calls keep arriving here.
+	}
+	return count > limit
 }
 
 func (vm *VM) serveStat(call fileview.Call) {
@@ -105,6 +123,9 @@ func openExaminedFile(thread *ptrace.Thread, call fileview.StatCall) (link strin
 
 // addExaminedPaths makes this and all later snapshots keep the identities of the recorded files.
 func (vm *VM) addExaminedPaths() (err error) {
+	if limit := vm.config.MaxObservedStatCount; limit > 0 && vm.examined.callCount.Load() > limit {
+		return newUnsupportedError("the inode numbers of the files that it has examined: recording stopped after %d calls of stat that the guest library could not record", limit)
+	}
 	var logged []string
 	if vm.config.StatLogPath != "" {
 		logged, err = fileview.ReadStatLog(vm.config.StatLogPath)

@@ -87,6 +87,9 @@ type Config struct {
 	IdentityTablePath string
 	// StatLogPath, if set, is the host path of the file from fileview.CreateStatLog that the guest library writes.
 	StatLogPath string
+	// MaxObservedStatCount, if set, limits the slow calls of stat that the agent records: those of static programs, and those
+	// that find the log full. Beyond it, nothing is recorded, and the VM cannot be saved. A restore must not set it.
+	MaxObservedStatCount uint64
 	// FreedRanges, if set, gets every madvise call that the seccomp listener receives.
 	FreedRanges *FreedRanges
 	// UsedHostPaths are paths that the host of a restore must not lack. See host_paths.go.

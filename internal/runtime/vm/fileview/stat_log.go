@@ -46,6 +46,21 @@ func CreateStatLog(path string) error {
 	return errors.Join(err, os.WriteFile(path, header, 0o600), os.Chmod(path, 0o666), os.Truncate(path, StatLogBytes))
 }
 
+// StopStatLog makes the guest library ignore the common local file systems too.
+func StopStatLog(path string) error {
+	types := ignoredFileSystems
+	copy(types[slices.Index(types[:], 0):], []uint32{
+		unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC,
+		unix.TMPFS_MAGIC, unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1, unix.V9FS_MAGIC,
+		0x2fc12fc1, // ZFS
+	})
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(binary.Write(io.NewOffsetWriter(file, 2*8), binary.NativeEndian, types), file.Close())
+}
+
 // ReadStatLog returns the guest paths in a file from CreateStatLog. One may be incomplete, or made up by the guest.
 func ReadStatLog(path string) ([]string, error) {
 	file, err := os.Open(path)
