@@ -19,7 +19,9 @@ const (
 	generatedDirectory = "/.sandbox"
 	emptyFilePath      = generatedDirectory + "/empty"
 	emptyDirectoryPath = generatedDirectory + "/empty-directory"
-	hostIDPath         = "/etc/hostid"
+	// topologyDirectory is the same in every network namespace.
+	topologyDirectory = "/sys/devices/system"
+	hostIDPath        = "/etc/hostid"
 )
 
 var (
@@ -87,6 +89,10 @@ func createVirtualFileSystems(config *Config) ([]tree, error) {
 		return nil, err
 	}
 	trees := []tree{proc, sys}
+	// A new sysfs has its own cache of names, which hwloc would fill with the host's topology in each MPI_Init.
+	if topology, err := cloneTree(topologyDirectory, topologyDirectory, readOnlyAttributes|unix.MOUNT_ATTR_NOEXEC); err == nil {
+		trees = append(trees, topology)
+	}
 	for _, path := range standardTemporaryDirectories {
 		temporary, err := createTemporaryFileSystem(config, path)
 		if err != nil {
