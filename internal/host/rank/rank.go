@@ -154,7 +154,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	if err != nil {
 		return stepfailure.NewForHost(workerpb.Fatal, host.Name, err)
 	}
-	config.OwnDirectory = r.directory
+	config.OwnDirectory, config.ViewKey = r.directory, fmt.Sprint(job.Id, ".", job.Incarnation)
 	config.OrphanTimeout, config.IsRestored = orphanTimeout, isRestored
 	// Programs name files in the shared job directory after their PIDs, so each VM starts at another.
 	config.MainPID = sandbox.MainPID + r.index*((portablePIDLimit-sandbox.MainPID)/len(job.Ranks))

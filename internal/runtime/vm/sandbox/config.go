@@ -59,6 +59,8 @@ type Config struct {
 	Mounts []Mount
 	// OwnDirectory, if set, is a result of DirectorySet.Create. The sandbox then lacks the mounts in the set's other directories.
 	OwnDirectory string
+	// ViewKey, if set, is equal for sandboxes that see the same host files as the same user.
+	ViewKey string
 	// NamedPaths are canonical host paths that the guest sees, if they exist, even in a temporary directory.
 	// That shows the whole entry of the temporary directory, as a writable mount and HomeDirectory do.
 	NamedPaths []string

@@ -36,6 +36,7 @@ func listHostPaths(mounts []hostMount) (paths []string) {
 type view struct {
 	config     *Config
 	hostMounts []hostMount
+	foundPipes *pipeList
 	// covers is mounter.covers.
 	covers map[string]string
 	// writableMounts identifies those of Config.listWritablePaths, which the host may move to other paths.
@@ -59,7 +60,7 @@ type view struct {
 
 // addToReply completes the reply to the setupRequest.
 func (v *view) addToReply(message *reply, attached *attachments) {
-	message.HostMounts, message.HasHomeOverlay = v.hostMounts, v.homeLayer != nil
+	message.HostMounts, message.HasHomeOverlay, message.FoundPipes = v.hostMounts, v.homeLayer != nil, v.foundPipes
 	attached.files = slices.Concat(v.callerFiles, attached.files)
 }
 

@@ -135,12 +135,19 @@ func TestHostPipesAreNotWritable(t *testing.T) {
 		config, temporary := newConfig(0), createFiles(t)
 		runOnHost(t, host, "mkdir -p home/data; mkfifo home/pipe home/data/pipe "+temporary+"/pipe")
 		config.HomeDirectory, config.NamedPaths = host+"/home", []string{temporary}
-		guest := startShell(t, config)
+		// The second sandbox gets the first one's list, in which one pipe has become a file.
+		config.ViewKey = t.Name()
+		runOnHost(t, host, "mkfifo home/data/replaced")
+		first := startShell(t, config)
+		runOnHost(t, host, "rm home/data/replaced; echo data >home/data/replaced")
+		second := startShell(t, config)
+		second.expectOutput("cat "+host+"/home/data/replaced", "data")
 		runOnHost(t, host, "mkfifo later")
 		for _, path := range []string{host + "/later", host + "/home/pipe", host + "/home/data/pipe", temporary + "/pipe"} {
 			pipe, err := unix.Open(path, unix.O_RDWR|unix.O_NONBLOCK, 0)
 			check(t, err)
-			guest.execute("echo message 1<>" + path)
+			first.execute("echo message 1<>" + path)
+			second.execute("echo message 1<>" + path)
 			if count, _ := unix.Read(pipe, make([]byte, 1)); count > 0 {
 				t.Errorf("the guest wrote to the host's pipe %s", path)
 			}

@@ -4,12 +4,41 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // maxSearchedEntryCount bounds the time that findNamedPipes adds to a start.
 const maxSearchedEntryCount = 4096
+
+// pipeListMaxAge lets the sandboxes of one job that start together share a search.
+const pipeListMaxAge = 2 * time.Second
+
+// pipeList is a result of findNamedPipes.
+type pipeList struct{ Paths []string }
+
+// recentPipeLists maps a Config.ViewKey to a *pipeList.
+var recentPipeLists sync.Map
+
+func findRecentPipeList(viewKey string) *pipeList {
+	value, _ := recentPipeLists.Load(viewKey)
+	list, _ := value.(*pipeList)
+	return list
+}
+
+func rememberPipeList(viewKey string, list *pipeList) {
+	if viewKey != "" && list != nil {
+		recentPipeLists.Store(viewKey, list)
+		time.AfterFunc(pipeListMaxAge, func() { recentPipeLists.CompareAndDelete(viewKey, list) })
+	}
+}
+
+func isNamedPipe(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().Type() == fs.ModeNamedPipe
+}
 
 // findNamedPipes searches directories breadth-first, without entering mounts. Landlock cannot protect
 // the pipes of a mount below a writable directory, because that directory's rule applies to them.

@@ -50,7 +50,9 @@ type watchRequest struct{ Indexes []int }
 type setupRequest struct {
 	Config      Config
 	HostSockets []string
-	DropGroups  bool
+	// KnownPipes, if set, replaces the search for named pipes.
+	KnownPipes *pipeList
+	DropGroups bool
 	// OffersTrustedOverlay lets the init reply with NeedsOverlay. The next request then has that mount, or no file.
 	OffersTrustedOverlay bool
 }
@@ -72,14 +74,16 @@ type reply struct {
 	// HostMounts and HasHomeOverlay describe the view after a setupRequest. The overlay adds its two files.
 	HostMounts     []hostMount
 	HasHomeOverlay bool
-	NeedsOverlay   bool
-	Failure        string
-	CannotExecute  bool
-	NotExist       bool
-	Exit           *ExitStatus
-	MemberExit     *memberExit
-	TimerQuery     *timerRequest
-	Leftovers      Leftovers
+	// FoundPipes is set unless the request had KnownPipes.
+	FoundPipes    *pipeList
+	NeedsOverlay  bool
+	Failure       string
+	CannotExecute bool
+	NotExist      bool
+	Exit          *ExitStatus
+	MemberExit    *memberExit
+	TimerQuery    *timerRequest
+	Leftovers     Leftovers
 }
 
 func newReply(err error) reply {

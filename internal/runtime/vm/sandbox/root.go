@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -66,7 +67,11 @@ func buildRoot(opened *sources) (*view, error) {
 		func() error { return createPathEntries(m, opened.temporarySymlinks, false) },
 		func() error { return createPathEntries(m, config.PathEntries, config.IsRestored) },
 		func() error {
-			return m.hide(findNamedPipes(listHostPaths(built.hostMounts), m.writableTargets, config.HostTrees)...)
+			if known := opened.knownPipes; known != nil {
+				return m.hide(slices.DeleteFunc(known.Paths, func(path string) bool { return !isNamedPipe(path) })...)
+			}
+			built.foundPipes = &pipeList{findNamedPipes(listHostPaths(built.hostMounts), m.writableTargets, config.HostTrees)}
+			return m.hide(built.foundPipes.Paths...)
 		},
 		m.seal,
 		func() error { return setFileCapabilities(1 << unix.CAP_DAC_READ_SEARCH) },

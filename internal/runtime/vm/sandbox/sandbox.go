@@ -125,7 +125,7 @@ func (s *Sandbox) configure(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	setup := setupRequest{Config: config, HostSockets: sockets, DropGroups: s.identity.canSetGroups && !s.hasGroups}
+	setup := setupRequest{Config: config, HostSockets: sockets, KnownPipes: findRecentPipeList(config.ViewKey), DropGroups: s.identity.canSetGroups && !s.hasGroups}
 	setup.OffersTrustedOverlay = needsTrustedOverlay()
 	homeMounts := cloneHomeMount(ctx, &config)
 	received, err := s.call(ctx, request{Setup: &setup}, homeMounts)
@@ -136,6 +136,7 @@ func (s *Sandbox) configure(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	rememberPipeList(config.ViewKey, received.FoundPipes)
 	received.files = s.adoptView(config, received)
 	if config.Attach != nil {
 		if err := config.Attach(s.GetInitPID()); err != nil {

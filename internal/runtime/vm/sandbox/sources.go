@@ -43,6 +43,7 @@ type sources struct {
 	hiddenPaths           []hiddenPath
 	isResolved            map[hiddenPath]bool // By configured path.
 	hidesRuntimeDirectory bool
+	knownPipes            *pipeList
 	// requestTrustedOverlay is set if the caller creates the overlay of the home directory.
 	requestTrustedOverlay func() (tree, error)
 
@@ -60,7 +61,7 @@ func openSourcesAndAssumeIdentity(setup *setupRequest, homeMounts []*os.File) (s
 	if err := configurePropagation(); err != nil {
 		return nil, fmt.Errorf("set the propagation of mounts: %w", err)
 	}
-	s = &sources{config: &setup.Config, isResolved: map[hiddenPath]bool{}, hidesRuntimeDirectory: getLandlockVersion() < unixSocketLandlockVersion}
+	s = &sources{config: &setup.Config, knownPipes: setup.KnownPipes, isResolved: map[hiddenPath]bool{}, hidesRuntimeDirectory: getLandlockVersion() < unixSocketLandlockVersion}
 	if s.hostMounts, err = readOwnMounts(); err != nil {
 		return nil, err
 	}
