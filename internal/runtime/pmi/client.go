@@ -8,7 +8,7 @@ import (
 
 // receiveAndRecordSenderLocked reads from a socket with SO_PASSCRED. The control buffer has no room for descriptors.
 func (s *Session) receiveAndRecordSenderLocked(descriptor int, buffer []byte) (int, error) {
-	control := make([]byte, unix.CmsgSpace(unix.SizeofUcred))
+	control := s.controlBuffer[:]
 	count, controlLength, _, _, err := unix.Recvmsg(descriptor, buffer, control, 0)
 	if err != nil {
 		return 0, err

@@ -301,3 +301,15 @@ func FuzzParseRequest(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkGet(b *testing.B) {
+	server := NewServer(ServerConfig{JobID: "job", RankCount: 1, Backend: NewExchange(1, nil)})
+	defer server.Close()
+	c, value := openClient(b, server, SessionConfig{}), strings.Repeat("v", 400)
+	defer c.close()
+	c.expect("cmd=put key=-allgather-shm-1-0 value="+value, "cmd=put_result rc=0 msg=success")
+	runBarrier(c)
+	for b.Loop() {
+		c.expect("cmd=get kvsname=kvs_j0123456789 key=-allgather-shm-1-0", "cmd=get_result rc=0 msg=success value="+value)
+	}
+}

@@ -2,17 +2,7 @@ package pmi
 
 import (
 	"bytes"
-	"regexp"
-	"slices"
 	"strings"
-)
-
-var (
-	// lineField is one field of a line. As in MPICH, a backslash escapes the next byte, which may be a
-	// space. Values keep their backslashes, because the client that gets a value removes them.
-	lineField = regexp.MustCompile(`(?:\\.|[^ ])+`)
-	// spawnField is one field of a spawn request.
-	spawnField = regexp.MustCompile(`.+`)
 )
 
 // request is one PMI-1 command: a line of NAME=VALUE fields, or for spawn one field on each line
@@ -25,20 +15,42 @@ type request struct {
 
 // parseRequest parses the first request in input. It returns false if that request is incomplete.
 func parseRequest(input []byte) (request, bool) {
-	terminator, fieldPattern, commandField := "\n", lineField, "cmd"
+	terminator, cutField, commandField := "\n", cutLineField, "cmd"
 	if bytes.HasPrefix(input, []byte("mcmd=")) {
-		terminator, fieldPattern, commandField = "\nendcmd\n", spawnField, "mcmd"
+		terminator, cutField, commandField = "\nendcmd\n", cutSpawnField, "mcmd"
 	}
 	text, _, isComplete := bytes.Cut(input, []byte(terminator))
 	if !isComplete {
 		return request{}, false
 	}
 	fields := map[string]string{}
-	// The first field of a name counts, because abort ends with free text.
-	for _, field := range slices.Backward(fieldPattern.FindAllString(string(text), -1)) {
-		if name, value, hasValue := strings.Cut(field, "="); hasValue {
+	for rest := string(text); rest != ""; {
+		var field string
+		field, rest = cutField(rest)
+		name, value, hasValue := strings.Cut(field, "=")
+		// The first field of a name counts, because abort ends with free text.
+		if _, isRepeated := fields[name]; hasValue && !isRepeated {
 			fields[name] = value
 		}
 	}
 	return request{command: fields[commandField], fields: fields, size: len(text) + len(terminator)}, true
+}
+
+// cutLineField splits text at its first space. As in MPICH, a backslash escapes the next byte, which may be a
+// space. Values keep their backslashes, because the client that gets a value removes them.
+func cutLineField(text string) (field, rest string) {
+	for index := 0; index < len(text); index++ {
+		switch text[index] {
+		case '\\':
+			index++
+		case ' ':
+			return text[:index], text[index+1:]
+		}
+	}
+	return text, ""
+}
+
+func cutSpawnField(text string) (field, rest string) {
+	field, rest, _ = strings.Cut(text, "\n")
+	return field, rest
 }

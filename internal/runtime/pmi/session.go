@@ -44,6 +44,9 @@ type Session struct {
 	mu       sync.Mutex
 	resumed  *sync.Cond
 	isFrozen bool
+	// These buffers save two allocations in each of the gets, of which MPICH makes one for every other rank.
+	receiveBuffer [2048]byte
+	controlBuffer [unix.SizeofCmsghdr + unix.SizeofUcred + 4]byte
 	// senderPID is state.ClientPid in the host's namespace.
 	senderPID int32
 	// state is written only by the serving goroutine, which may therefore read it without mu. Its
@@ -168,7 +171,7 @@ func (s *Session) sendLocked(descriptor int) error {
 }
 
 func (s *Session) receiveLocked(descriptor int) error {
-	var buffer [2048]byte
+	buffer := &s.receiveBuffer
 	count, err := s.receiveAndRecordSenderLocked(descriptor, buffer[:])
 	if err != nil {
 		return err
