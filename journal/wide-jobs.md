@@ -12,7 +12,7 @@ An image takes about 140 bytes of it, so 16,384 take 2.3 MB, and a job keeps up 
 | Raise etcd's limit | An external etcd has its own. Rejected on paper |
 | A table of holders, and indexes in each image | A new format for every reader, and references alone exceed the limit with three checkpoints |
 | An image that lists the images | The leader must see each holder to repair |
-| Compress, write parts under new keys, then switch the job's key | Chosen. Only records above 1 MiB use it, so older ones keep their format |
+| Compress, write parts under new keys, then switch the job's key | Chosen. Records up to 64 KiB keep their format. Larger ones are compressed also if they fit, because Raft keeps up to 1,500 entries in memory |
 
 A job with two records above 1 MiB used to drop its checkpoint from before a stall or an OOM kill. It no longer does.
 

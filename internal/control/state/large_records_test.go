@@ -28,8 +28,8 @@ func TestRecordsOfAnySizeAreReplacedAtomicallyAndLeaveNoParts(t *testing.T) {
 			t.Fatalf("a record of %d bytes and %d parts are stored, expected another of %d bytes and %d parts", proto.Size(actual), parts.Count, proto.Size(expected), expectedPartCount)
 		}
 	}
-	const small, large = 100, 5 * maxTransactionBytes / 2
-	for _, sizes := range [][]int{{large}, {small, large}, {large, small}, {large, large}} {
+	const small, medium, large = 100, 2 * maxUncompressedBytes, 5 * maxTransactionBytes / 2
+	for _, sizes := range [][]int{{large}, {small, large}, {large, small}, {large, medium}, {large, large}} {
 		var changes []*statepb.Change
 		for _, size := range sizes {
 			changes = append(changes, newChange(size))

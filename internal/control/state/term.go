@@ -134,7 +134,7 @@ func (t *Term) loadPage(snapshot *statepb.Snapshot, start, end string) (string, 
 	}
 	page := response.Responses[0].GetResponseRange()
 	for _, pair := range page.Kvs {
-		value, err := t.joinParts(pair.Value)
+		value, err := t.expandRecord(pair.Key, pair.Value)
 		if err == nil {
 			err = decodeRecord(snapshot, string(pair.Key), value)
 		}
