@@ -190,6 +190,15 @@ func (f fixture) checkBatchEnds(t *testing.T) {
 			t.Errorf("%s gives %+v, expected %+v", script, result, expected)
 		}
 	}
+	for limit, expectedCode := range map[string]int{"64MiB": 137, "512MiB": 0} {
+		if os.Geteuid() != 0 {
+			break // Memory limits need root.
+		}
+		result := f.start(t, t.TempDir(), "batch", "--memory", limit, "--", "python3", "-c", "b'x' * (256 << 20)").Wait()
+		if result.ExitCode != expectedCode || strings.Contains(result.Stderr, "its limit is 64 MiB") != (expectedCode != 0) {
+			t.Errorf("256 MiB with --memory %s gives %+v, expected exit code %d", limit, result, expectedCode)
+		}
+	}
 	f.newBatchJob(t, "idle").submit("true")
 	if result := f.start(t, t.TempDir(), "batch", "--after", "idle", "./missing").Wait(); result.ExitCode != 127 {
 		t.Errorf("a program that no predecessor has made gives %+v, expected exit code 127", result)

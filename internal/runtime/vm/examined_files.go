@@ -42,28 +42,25 @@ func (vm *VM) ServeObservedSyscall(call fileview.Call) {
 	switch threadID, number, _ := call.GetRequest(); {
 	case number == unix.SYS_MREMAP:
 		vm.serveRemap(call)
-	case threadID == vm.sandbox.GetInitPID():
+	case threadID == vm.sandbox.GetInitPID(), vm.hasStoppedRecording():
 		call.RunNatively()
 	case vm.view.GetTable() == nil && procfs.IsInLoader(threadID, call.GetInstructionPointer()):
 		call.RunNatively() // The loader keeps only the numbers of files that it maps.
-	case vm.countObservedStat():
-		call.RunNatively()
 	default:
+		vm.countObservedStat()
 		vm.serveStat(call)
 	}
 }
 
-// countObservedStat reports whether the VM has exceeded Config.MaxObservedStatCount, and thus needs no more records.
-func (vm *VM) countObservedStat() (isExceeded bool) {
-	limit := vm.config.MaxObservedStatCount
-	if limit == 0 {
-		return false
-	}
-	count := vm.examined.callCount.Add(1)
-	if count == limit+1 && vm.config.StatLogPath != "" {
+// hasStoppedRecording reports whether the VM has exceeded Config.MaxObservedStatCount.
+func (vm *VM) hasStoppedRecording() bool {
+	return vm.config.MaxObservedStatCount > 0 && vm.examined.callCount.Load() > vm.config.MaxObservedStatCount
+}
+
+func (vm *VM) countObservedStat() {
+	if limit := vm.config.MaxObservedStatCount; limit > 0 && vm.examined.callCount.Add(1) == limit+1 && vm.config.StatLogPath != "" {
 		_ = fileview.StopStatLog(vm.config.StatLogPath) // Otherwise the guest's calls keep arriving here.
 	}
-	return count > limit
 }
 
 func (vm *VM) serveStat(call fileview.Call) {
@@ -123,8 +120,8 @@ func openExaminedFile(thread *ptrace.Thread, call fileview.StatCall) (link strin
 
 // addExaminedPaths makes this and all later snapshots keep the identities of the recorded files.
 func (vm *VM) addExaminedPaths() (err error) {
-	if limit := vm.config.MaxObservedStatCount; limit > 0 && vm.examined.callCount.Load() > limit {
-		return newUnsupportedError("the inode numbers of the files that it has examined: recording stopped after %d calls of stat that the guest library could not record", limit)
+	if vm.hasStoppedRecording() {
+		return newUnsupportedError("the inode numbers of the files that it has examined: recording stopped after %d calls of stat that the guest library could not record", vm.config.MaxObservedStatCount)
 	}
 	var logged []string
 	if vm.config.StatLogPath != "" {
