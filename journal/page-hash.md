@@ -35,3 +35,9 @@ which is all that stores of the first release need. Their pages never compare eq
 stored once more.
 
 The cost is 0.19 s of CPU time for each GiB that is saved or loaded, against 0.015 s. None of it is in the pause.
+
+## A faster GMAC
+
+Once a load used huge pages, the hash was its largest cost. The library reduces after every eight blocks and multiplies one at a time. A page has a fixed length, so a table of
+the key's 256 powers leaves one reduction, and `VPCLMULQDQ` takes two blocks. On one Zen 3 CPU that gives 15.3 to 15.9 GB/s, against 4.8 to 6.0 (`BenchmarkPageHashAndGMAC`, three runs).
+The values are the same, and a test compares them for every bit of a page. The table takes 4 KiB for each lineage in use. Other CPUs keep the library.

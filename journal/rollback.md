@@ -41,7 +41,7 @@ Nine ranks of 8 GB do not fit in the page cache, so a survivor would read 72 GB 
 | Turn the process itself back | Not built. It has lost the capabilities that a restore needs, and its mount, seccomp listener and streams belong to the ended incarnation |
 | `vmsplice` its pages into pipes, and kill it | Not built. Pipe buffers count against the user's limit, beyond which the kernel shrinks that user's new pipes, those of a restore too |
 | Keep it frozen beside its successor, which reads its pages and frees them by injected `madvise` | Built in "Roll survivors back from their own memory, and spread a restart's downloads", and removed in ee256c4. The fault campaign reported 23 violations of P4 in 16 faults: two VMs in one slot |
-| Copy the unchanged memory to staging memory, reap the VM, and load from there | Chosen. It costs one more copy, and is limited to the free staging memory |
+| Copy the unchanged memory to staging memory, reap the VM, and load from there | Chosen. It costs one more copy. [Fast loads](fast-loads.md) removed its limit, the free staging memory |
 
 The dirty tracker does not decide which pages are unchanged. It knows nothing before the second checkpoint or on older kernels, and during a save it refers to a cut that never commits.
 Four sampled pages select each chunk of 2 MiB, and the load compares every kept page with its hash in the image. A wrong guess only costs time.
