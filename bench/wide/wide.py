@@ -100,7 +100,7 @@ class Benchmark:
                 threading.Thread(target=lambda: [self.step_times.append(float(line.split()[1])) for line in job.stdout or []], daemon=True).start()
                 self.wait_for_steps(job, 1)
             figures["launch_seconds"] = self.step_times[0] - start_time
-            self.run_gang("checkpoint", "model")
+            self.run_phase("first_checkpoint", "checkpoint", "model")
             self.wait_for_steps(job, 12)
             figures["step_seconds"] = statistics.median(later - earlier for earlier, later in zip(self.step_times[-11:], self.step_times[-10:]))
             figures["pause_seconds"] = self.measure_stall(job, lambda: self.run_phase("checkpoint", "checkpoint", "model"))
@@ -133,7 +133,7 @@ def main() -> None:
                                "--host-cpus", options.ranks_per_host + 1, "--reserved-cpus", options.ranks_per_host)
             benchmark.measure_job()
         finally:
-            print(f"{options.ranks} ranks:", ", ".join(f"{name} {value:.2f}" for name, value in benchmark.figures.items()))
+            print(f"{options.ranks} ranks:", ", ".join(f"{name} {value:.2f}" for name, value in benchmark.figures.items()), flush=True)
             benchmark.run_gang("down", "--data-dir", data_directory)
 
 
