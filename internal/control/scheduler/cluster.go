@@ -79,6 +79,8 @@ type Host struct {
 	Speed                         Speed
 	// NewCluster sets these.
 	isSlow, isBelowUsualSpeed bool
+	// speedLoss is the share of its time that a rank is expected to lose on a slow host.
+	speedLoss float64
 
 	Batch             BatchUsage
 	CommodityCPUCount int
@@ -121,20 +123,26 @@ func (h *Host) getNoiseLevel() int {
 func (h *Host) hasBusyNeighbor() bool { return h.NeighborCPUs >= minBusyCPUs }
 
 // isUnfit reports whether the host is known to slow ranks in a way that Noise does not show.
-func (h *Host) isUnfit() bool {
-	if h.isSlow || h.SinceStraggler == nil {
-		return h.isSlow
+func (h *Host) isUnfit() bool { return h.isSlow || h.isDisturbed() }
+
+func (h *Host) isDisturbed() bool {
+	if h.SinceStraggler == nil {
+		return false
 	}
 	isBusy := h.hasBusyNeighbor() || h.DiskQueueLength >= minBusyDiskQueue
 	return *h.SinceStraggler < minDisturbedTime || *h.SinceStraggler < maxDisturbedTime && isBusy
 }
 
 // isQuietEnough reports whether a rank can expect to lose at most the share maxNoise of its time on the host.
+// A maxNoise of 1 says nothing of what the rank loses now, so no slow host is known to be better.
 func (h *Host) isQuietEnough(maxNoise float64) bool {
-	if h.isUnfit() {
-		return !h.isSlow && h.HiddenLoss != nil && h.Noise+*h.HiddenLoss <= maxNoise
+	if h.isSlow && maxNoise >= 1 {
+		return false
 	}
-	return h.Noise <= maxNoise
+	if h.isDisturbed() {
+		return h.HiddenLoss != nil && h.Noise+h.speedLoss+*h.HiddenLoss <= maxNoise
+	}
+	return h.Noise+h.speedLoss <= maxNoise
 }
 
 // compareNoise orders hosts by their noise, by their speed, and then by how often they have slowed ranks.

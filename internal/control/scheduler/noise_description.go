@@ -4,11 +4,12 @@ import "fmt"
 
 // DescribeNoise returns a clause with what MigrationRequest.MaxNoise is compared with.
 func (h *Host) DescribeNoise() string {
-	switch {
-	case h.isSlow:
-		return fmt.Sprintf("it is slow, with a noise of %.2f", h.Noise)
-	case h.isUnfit() && h.HiddenLoss != nil:
-		return fmt.Sprintf("its noise is %.2f, and a recent straggler lost %.2f more", h.Noise, *h.HiddenLoss)
+	description := fmt.Sprintf("its noise is %.2f", h.Noise)
+	if h.isSlow {
+		description += fmt.Sprintf(", and its slowness costs %.2f more", h.speedLoss)
 	}
-	return fmt.Sprintf("its noise is %.2f", h.Noise)
+	if h.isDisturbed() && h.HiddenLoss != nil {
+		description += fmt.Sprintf(", and a recent straggler lost %.2f more", *h.HiddenLoss)
+	}
+	return description
 }

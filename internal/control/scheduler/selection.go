@@ -11,7 +11,7 @@ type MigrationRequest struct {
 	Demand        Resources
 	CPUClass      string
 	ExcludedHosts []string
-	// MaxNoise excludes the hosts with a higher Noise, slow hosts, and disturbed ones whose HiddenLoss exceeds the rest, unless it is 0.
+	// MaxNoise excludes the hosts whose Noise, slowness and HiddenLoss add up to more, unless it is 0.
 	MaxNoise float64
 	// Holders have copies of the ranks' images, so a move to them transfers less.
 	Holders []string

@@ -14,7 +14,7 @@ const (
 // Speed is what one thread of a host achieves. A field of 0 is unknown.
 type Speed struct{ Compute, MemoryBytesPerSecond float64 }
 
-// markSlowHosts sets isSlow and isBelowUsualSpeed. Hosts of one machine have the speed of its fastest, because they differ only by chance.
+// markSlowHosts sets isSlow, speedLoss and isBelowUsualSpeed. Hosts of one machine have the speed of its fastest, because they differ only by chance.
 func markSlowHosts(hosts []Host) {
 	machineSpeeds := map[string]Speed{}
 	for index := range hosts {
@@ -39,6 +39,10 @@ func markSlowHosts(hosts []Host) {
 		for _, host := range measured {
 			computeRatio, memoryRatio := host.Speed.Compute/compute, host.Speed.MemoryBytesPerSecond/memory
 			host.isSlow = computeRatio < slowComputeRatio || memoryRatio < slowMemoryRatio
+			if host.isSlow {
+				// As in the thresholds, memory counts half.
+				host.speedLoss = max(1-computeRatio, (1-memoryRatio)/2)
+			}
 			host.isBelowUsualSpeed = computeRatio < usualComputeRatio || memoryRatio < usualMemoryRatio
 		}
 	}

@@ -38,6 +38,15 @@ func TestSlowAndDisturbedHostsGetRanksLastAndNoRemedies(t *testing.T) {
 	}
 }
 
+func TestSlowHostTakesRanksThatLoseMore(t *testing.T) {
+	cluster := NewCluster([]Host{{Name: "slow", Capacity: unitCapacity, Speed: Speed{65, 100}}, {Name: "a", Speed: Speed{100, 100}}, {Name: "b", Speed: Speed{100, 100}}})
+	for maxNoise, isEligible := range map[float64]bool{0.3: false, 0.6: true} {
+		if host := cluster.SelectDestination(MigrationRequest{RankCount: 1, Demand: unitDemand, MaxNoise: maxNoise}); (host != nil) != isEligible {
+			t.Errorf("with MaxNoise %v the destination is %v, expected one: %t", maxNoise, host, isEligible)
+		}
+	}
+}
+
 func TestSomewhatSlowerHostIsTheSecondChoice(t *testing.T) {
 	cluster := NewCluster([]Host{{Name: "slower", Capacity: unitCapacity, Speed: Speed{82, 100}}, {Name: "usual", Capacity: unitCapacity, Speed: Speed{100, 100}}})
 	for _, expected := range []string{"usual", "slower"} {

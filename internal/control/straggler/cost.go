@@ -29,6 +29,8 @@ type costModel struct {
 	// changingBytes is what one VM rewrites between checkpoints. Pre-copy cannot get ahead of it.
 	changingBytes float64
 	imageBytes    float64 // of the average VM; 0 before the first checkpoint
+	// residentBytes is a moving average of the memory that a VM uses. It stands in for imageBytes.
+	residentBytes float64
 	// measuredCost is the blackout for each VM that a pre-copy has predicted or a move has had since the last
 	// checkpoint, or 0. measuredDirectCost is the same for a direct move.
 	measuredCost, measuredDirectCost time.Duration
@@ -52,6 +54,11 @@ func (c *costModel) recordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64,
 	if hostBytes := float64(storedBytes) / float64(max(hostCount, 1)); hostBytes >= minMeasuredBytes && duration > 0 {
 		c.saveBytesPerSecond = hostBytes / duration.Seconds()
 	}
+}
+
+// observeMemory takes one of the sampleCount samples that the job reports in each interval.
+func (c *costModel) observeMemory(vmBytes uint64, sampleCount int) {
+	c.residentBytes += (float64(vmBytes) - c.residentBytes) / float64(sampleCount)
 }
 
 func (c *costModel) recordMeasurement(measured MoveMeasurement, vmCount int, isDirect bool) {
@@ -79,7 +86,7 @@ func (c *costModel) predictDirectMigration(vmCount int) time.Duration {
 	if c.measuredDirectCost > 0 {
 		return time.Duration(vmCount) * c.measuredDirectCost
 	}
-	return max(c.predictMigration(vmCount), c.predictBlackout(float64(vmCount)*c.imageBytes))
+	return max(c.predictMigration(vmCount), c.predictBlackout(float64(vmCount)*cmp.Or(c.imageBytes, c.residentBytes)))
 }
 
 func (c *costModel) predictBlackout(byteCount float64) time.Duration {

@@ -152,3 +152,23 @@ func TestBlackoutDoesNotEndAnEpisode(t *testing.T) {
 		t.Errorf("the events are %v, expected no end of the noise", s.events)
 	}
 }
+
+func TestDirectMoveBeforeTheFirstCheckpointIsPricedByResidentMemory(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	for _, rank := range s.ranks {
+		rank.sample.MemoryBytes = 3e9
+	}
+	s.disturbHost("host-1", onset, disturbance{cpu: 3})
+	if s.run(2 * onset); len(s.actions) != 1 || s.actions[0].PredictedCost.Round(fixedMigrationCost) != 3*time.Second+fixedMigrationCost {
+		t.Errorf("actions are %v, expected one with a transfer of 3 s", s.actions)
+	}
+}
+
+func TestCheapMoveIsNotDelayedByTwoCostlyOnes(t *testing.T) {
+	var limits moveLimits
+	limits.addCost(traceStart, 7*time.Second)
+	limits.addCost(traceStart, 5*time.Second)
+	if limits.isExceeded(traceStart, 2*time.Second) {
+		t.Errorf("the limits %+v are exceeded, expected room for a third move", limits)
+	}
+}

@@ -87,6 +87,9 @@ func (m *Mitigator) Observe(now time.Time, host string, samples []*stragglerpb.R
 		m.trace(&stragglerpb.TraceRecord{UnixNanoseconds: now.UnixNano(), Host: host, Samples: samples, Signals: signals, IsTransferring: m.isTransferring})
 	}
 	m.detector.Observe(now, host, samples, signals)
+	for _, sample := range samples {
+		m.costs.observeMemory(sample.MemoryBytes*uint64(m.config.RanksPerVM), m.config.RankCount)
+	}
 }
 
 // RecordPause excludes a cut, a hold or a move from the evidence. Call it when the pause has ended.

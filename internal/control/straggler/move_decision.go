@@ -28,7 +28,8 @@ const (
 	minNoiseLimit = 0.1
 
 	// Once moves have cost an allowance more than moveCostRate of the time, one waits until its noise has
-	// cost minStallRatio times as much as it will. The allowance is moveCostAllowance or allowedMoveCount such moves.
+	// cost minStallRatio times as much as it will. The allowance is moveCostAllowance or allowedMoveCount of the
+	// costliest among them.
 	allowedMoveCount  = 2.5
 	moveCostAllowance = 500 * time.Millisecond
 	moveCostRate      = 0.005
@@ -43,6 +44,8 @@ const (
 type moveLimits struct {
 	// amortizedTime is when the cost of all moves will have been moveCostRate of the time.
 	amortizedTime time.Time
+	// maxCost is that of the costliest move in the account.
+	maxCost time.Duration
 	// trustLevel counts the delayed moves that would have paid at once, since noise last ended during such a delay.
 	trustLevel int
 	// ineffectiveSlowdown is that before the last move without effect. It applies while backoff is active.
@@ -51,11 +54,15 @@ type moveLimits struct {
 }
 
 func (l *moveLimits) addCost(now time.Time, cost time.Duration) {
+	if !now.Before(l.amortizedTime) {
+		l.maxCost = 0
+	}
+	l.maxCost = max(l.maxCost, cost)
 	l.amortizedTime = now.Add(max(0, l.amortizedTime.Sub(now)) + scaleDuration(cost, 1/moveCostRate))
 }
 
 func (l *moveLimits) isExceeded(now time.Time, moveCost time.Duration) bool {
-	return scaleDuration(max(0, l.amortizedTime.Sub(now)), moveCostRate) > max(moveCostAllowance, scaleDuration(moveCost, allowedMoveCount))<<l.trustLevel
+	return scaleDuration(max(0, l.amortizedTime.Sub(now)), moveCostRate) > max(moveCostAllowance, scaleDuration(max(moveCost, l.maxCost), allowedMoveCount))<<l.trustLevel
 }
 
 // recordPaidMove clears the account: an earlier move would have paid, so the next one need not wait.

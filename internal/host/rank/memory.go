@@ -49,9 +49,14 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 		if isGrowing {
 			interval = minMemoryInterval / 2
 		} else if peakBytes >= collapsedBytes+minGrowthBytes || collapsedBytes > 0 && isCollapseDue {
-			collapsedBytes, collapsedCount, collapseTime = peakBytes, checkpointCount, time.Now()
+			ctx, startTime := r.collapses.getContext(r.ctx), time.Now()
 			for _, member := range proctree.ListTree(pid) {
-				_ = r.getMachine().CollapseHugePages(r.ctx, member) // Small pages only make captures slower.
+				if ctx.Err() == nil {
+					_ = r.getMachine().CollapseHugePages(ctx, member) // Small pages only make captures slower.
+				}
+			}
+			if ctx.Err() == nil {
+				collapsedBytes, collapsedCount, collapseTime = peakBytes, checkpointCount, startTime
 			}
 		}
 		select {

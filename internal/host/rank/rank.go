@@ -58,6 +58,7 @@ type Rank struct {
 	sharedMemory *zone.SharedMemory
 	// checkpointCount counts the captures for a checkpoint.
 	checkpointCount atomic.Uint64
+	collapses       collapseControl
 	// unchangedBytes is the memory that the last of them did not copy.
 	unchangedBytes atomic.Uint64
 	// hasClosedStreams is set once no process of the VM has a standard output or error open.
