@@ -38,3 +38,36 @@ func TestOverlayIsReadableOnlyWhileServed(t *testing.T) {
 	written.ServeOverlay(&testOverlay{afterRead: withdraw})
 	checkError(t, image.ReadOverlay(t.Context(), extents, buffer), ErrUnavailable)
 }
+
+// testFeed lists one page, whose number is the sum of the request's region and index.
+type testFeed struct{ testOverlay }
+
+func (*testFeed) ListFeedBatch(_ context.Context, region int, index uint32) ([]sparse.Extent, error) {
+	return []sparse.Extent{{Offset: (uint64(region) + uint64(index)) * pageSize, Length: pageSize}}, nil
+}
+
+func TestMovingImageComesFromHoldersAndItsFeedFromTheSource(t *testing.T) {
+	const baseBytes = 16 * mebibyte
+	source, holder, base := startPair(t, baseBytes)
+	moving := source.write(t, base, "", change{data: generateData(newRandom(2), pageSize)})
+	open := func() *Image {
+		image, err := startHost(t).OpenMovingImage(t.Context(), testJob, moving.GetReference(), source.address, []string{holder.address})
+		checkNoError(t, err)
+		return image
+	}
+	earlierBytes, image := source.servedBytes.Load(), open()
+	checkContents(t, image, moving.model)
+	if sentBytes := source.servedBytes.Load() - earlierBytes; sentBytes > baseBytes/4 {
+		t.Errorf("the source sent %d of %d bytes, expected only the changed blocks", sentBytes, baseBytes)
+	}
+
+	_, err := image.ListFeedBatch(t.Context(), 2, 3)
+	checkError(t, err, ErrUnavailable)
+	moving.ServeOverlay(&testFeed{})
+	if extents, err := image.ListFeedBatch(t.Context(), 2, 3); err != nil || len(extents) != 1 || extents[0].Offset != 5*pageSize {
+		t.Errorf("the batch is %v with error %v, expected page 5", extents, err)
+	}
+
+	holder.Close()
+	checkContents(t, open(), moving.model)
+}
