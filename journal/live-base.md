@@ -95,7 +95,7 @@ A directory that the job created had no base, so that creations in it could be d
 | One range of times that hides everything below a removed directory | Constant size, but one extracted archive stretches the range over decades, and it would hide each `cp -p` |
 | **A whiteout keeps the whiteouts of the removed directory's entries, and the next directory at that path inherits them** | Chosen. A resume builds the same from the output that it undoes |
 
-It costs the delegation: a creation in such a directory is now like one in a linked directory in the table above, about five times slower. Each removed file that a checkpoint had keeps 128 bytes of metadata, now also below a removed directory.
+It cost the delegation, until that was [extended to live directories](job-directory-speed.md#creations-in-live-directories): a creation in such a directory was like one in a linked directory in the table above, about five times slower. Each removed file that a checkpoint had keeps 128 bytes of metadata, now also below a removed directory.
 
 ## Published files
 
