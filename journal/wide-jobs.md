@@ -45,3 +45,11 @@ for each. A library that gets every key in every rank is quadratic by itself, an
 ## Not quadratic
 
 Logs and the job directory's calls go to the coordinator's host once each. Each VM's `/etc/hosts` names all others, at 24 bytes each.
+
+## The leader
+
+`BenchmarkNinetyThousandRanks` times the core alone with 5,000 hosts. Every commit made it test all 90,000 images for repairs, and each view of a job tested its own for a drain. It now remembers the
+records that needed nothing. 81 commits took 2.4 s in place of 4.0, in one run each on a busy machine; most of the rest builds coordinators' directives. Placing the jobs takes 1.5 to 1.8 s
+there, and skipping the second placement at admission did not change that measurably. On 1,200 real agents the leader met its targets; docs/performance.md has the figures.
+
+The modelled hosts are the limit on one machine. Their stores open a TLS connection for each image that is sent at the same time, rewrite all pins for each new one, and measure each image's files every second.
