@@ -49,10 +49,33 @@ The link's limit is 4.1 s. The blackouts took 7.3 to 8.7 s, and 11.2 s once on a
 - The first suspect for the stalled moves was the store's shared write slots. Each writer has one of its own, so they only slowed it.
 - The first local test of a direct move passed because it ran after the first checkpoint. A short run of `dense` is mostly before it.
 
+## The source's CPU time
+
+Stable memory now comes from the second copy. With real-time load on one host after the other, every 28 s, four moves lost:
+
+| Move | Detection and decision | Preparation | Blackout | In all | The source also had |
+|---|---|---|---|---|---|
+| Before any save | 1.1 s | 2.0 s | 7.3 s | 9.7 s | The collapse of huge pages |
+| During the first save | 1.1 s | 5.5 s | 5.1 s | 9.7 s | That save |
+| After a commit | 0.9 s | 2.4 s | 2.7 s | **5.4 s** | |
+| Of ranks that had moved since the commit | 8.5 s | 1.9 s | 4.9 s | 12.2 s | A spare that was [refused as slow](noise-that-hides.md#the-spare-host-that-was-refused), and a wait for the earlier moves' costs |
+
+The physical limit of the third is the link: 2.5 s for the stable memory at a loss of 73%, and 1.6 s for the changing memory, so 3.4 s after the decision. With the second copy on the destination it is 1.6 s.
+The fourth sends everything, at 84% of the link's rate.
+
+| Change | Result |
+|---|---|
+| An urgent transfer's window is 20 ms of its rate, not 4 MiB | Blackouts of 8.1, 9.1 and 8.0 s, against 10.6, 9.6 and 8.6 s, alternately, before the first save |
+| The VMs are built 0.3 s after the noise is named, and only the blackout waits for 1.2 s | The move begins 0.9 to 1.1 s after the noise, against 2.0 s |
+| No re-pin if all ranks' cores are noisy | None in these four episodes |
+| The collapse of huge pages is suspended | It took 17% of the source agent's time in a profile of two ranks on three CPUs. Their blackouts went from 6.8 and 8.2 s to 5.5 and 6.7 s, on a shared machine and not alternately |
+| The allowance for moves follows the costliest of them | The fourth move would not have waited. Not measured |
+
+The wrong guess was the window. A frame holds its part of it while it waits for a CPU, so 4 MiB in two periods of the load gave 0.5 GB/s, just what was measured. But the window was worth only a tenth. The source is bound by its CPUs:
+in that profile a GB took 2 s, of which AES-GCM and TCP had a quarter each, copies within TLS 15% and `process_vm_readv` 12%. While the VMs were built, TLS handshakes and a presave took 13% each.
+
 ## Still open
 
-- A heavy night has about one move in 206 s, by the plan's probabilities. At 10 s each, that alone costs 5%, so a long run should reach about 0.93. No long run was made.
-- The first presave has no tracking, so it also sends the memory that keeps changing. The first checkpoint of `dense` committed after 30 to 74 s, and in most runs not before the job ended.
-- The spare host was refused as not quiet for 6 to 8 s in two runs, for an unknown cause.
-- Noise on all CPUs often gets a useless re-pin first. It does not delay the move.
-- After a direct move, the next checkpoint saves the moved ranks whole.
+- A save goes on using the source's CPU time during a direct move.
+- A rank that has moved since its last checkpoint sends all its memory again, and its next checkpoint saves it whole.
+- A pre-copy starts even if it cannot end before the noise is expected to. On [slow links](full-size-job.md) none of four did. That was not repeated with the pre-copy from memory to memory.
