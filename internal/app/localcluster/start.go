@@ -52,7 +52,8 @@ func (c cluster) startNodes(ctx context.Context, executable string) ([]string, e
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	timeout := startTimeout + time.Duration(c.Options.HostCount)*startTimeoutPerHost
+	// A long failure timeout says that the machine is slow.
+	timeout := max(startTimeout, 2*time.Duration(c.Options.FailureTimeout)) + time.Duration(c.Options.HostCount)*startTimeoutPerHost
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the cluster is not ready after %v", timeout))
 	defer cancel()
 
