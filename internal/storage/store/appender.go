@@ -104,7 +104,7 @@ func (a *appender) flushLocked(ctx context.Context) error {
 	buffer, batch := a.buffer, a.batch
 	a.buffer, a.batch = nil, pageRun{address: address{batch.segmentID, batch.getEndPage()}}
 	transfer := a.lineage.store.getTransfer(ctx, pacing.Save)
-	return a.group.start(ctx, func(context.Context) error {
+	err := a.group.start(ctx, func(context.Context) error {
 		defer batchBuffers.Put(buffer)
 		runs, data := []pageRun{batch}, buffer[:batch.getLength()]
 		var stream sync.WaitGroup
@@ -114,6 +114,10 @@ func (a *appender) flushLocked(ctx context.Context) error {
 		}
 		return a.lineage.writeSegments(runs, data, a.streamAddress != "" && transfer.GetClass() == pacing.Save)
 	})
+	if err != nil {
+		batchBuffers.Put(buffer)
+	}
+	return err
 }
 
 func (a *appender) streamBatch(transfer *pacing.Transfer, runs []pageRun, data []byte) {
@@ -132,6 +136,9 @@ func (a *appender) finish(ctx context.Context, err error) error {
 	defer a.mu.Unlock()
 	if err == nil {
 		err = a.flushLocked(ctx)
+	} else if a.buffer != nil {
+		batchBuffers.Put(a.buffer)
+		a.buffer = nil
 	}
 	return a.group.finish(err)
 }

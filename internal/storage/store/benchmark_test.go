@@ -78,14 +78,17 @@ func startBenchmarkPair(b *testing.B, isShaped bool, rankCount, length int) *ben
 		checkNoError(b, err)
 		store, err := Open(Config{Directory: b.TempDir(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := transport.Dial(ctx, credentials, address, "store")
-			if isShaped && err == nil {
+			if err != nil {
+				return nil, err
+			}
+			if conn = transport.NewBulkConn(conn); isShaped {
 				time.Sleep(2 * linkRoundTrip)
 				conn = &shapedConn{Conn: conn, isRequestSent: make(chan struct{}, 1)}
 			}
-			return conn, err
+			return conn, nil
 		}})
 		checkNoError(b, err)
-		listener := mux.GetListener("store")
+		listener := transport.AdaptListener(mux.GetListener("store"), transport.NewBulkConn)
 		go func() { _ = store.Serve(listener) }()
 		b.Cleanup(func() { store.Close(); mux.Close() })
 		return &testHost{Store: store, address: mux.Addr().String()}

@@ -42,8 +42,12 @@ func (s *Store) wakeCollector() {
 func (s *Store) runCollector() {
 	ticker := time.NewTicker(collectionInterval)
 	defer ticker.Stop()
+	trimTicks := time.Tick(trimInterval)
 	for {
 		select {
+		case now := <-trimTicks:
+			batchBuffers.trim(now)
+			continue
 		case <-s.ctx.Done():
 			return
 		case <-s.collectionWakeup:

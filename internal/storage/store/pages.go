@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -15,12 +14,6 @@ const (
 	batchPageCount = 256
 	batchSize      = batchPageCount * pageSize
 )
-
-type batchBuffer = [batchSize]byte
-
-var batchBuffers = sync.Pool{New: func() any { return new(batchBuffer) }}
-
-func getBatchBuffer() *batchBuffer { return batchBuffers.Get().(*batchBuffer) }
 
 // getPage returns the page of data with the given index.
 func getPage(data []byte, index int) []byte { return data[index*pageSize : (index+1)*pageSize] }

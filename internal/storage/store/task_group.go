@@ -27,8 +27,11 @@ func newTaskGroup(ctx context.Context, shared taskSlots) *taskGroup {
 }
 
 // start waits for a slot and runs task in it. The first error cancels the group. If ctx ends
-// first, that is such an error.
+// first, that is such an error. After an error of start, task does not run.
 func (g *taskGroup) start(ctx context.Context, task func(context.Context) error) error {
+	if err := context.Cause(g.ctx); err != nil {
+		return err
+	}
 	var slots taskSlots
 	select {
 	case g.own <- struct{}{}:
@@ -47,7 +50,7 @@ func (g *taskGroup) start(ctx context.Context, task func(context.Context) error)
 			g.cancel(err)
 		}
 	})
-	return context.Cause(g.ctx)
+	return nil
 }
 
 // finish cancels the group if err is not nil, waits for all tasks and returns the first error.
