@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"crypto/tls"
+	"io"
 	"math"
 	"net"
 	"sync"
@@ -24,10 +25,21 @@ var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // batchingConn lies below TLS, which makes a system call for each record of 16 KiB.
 type batchingConn struct {
 	net.Conn
+	// bulk, unless it is nil, replaces Conn for reads and batches.
+	bulk *bulkSocket
 
 	mu sync.Mutex
 	// records collects the writes of a batch. It is nil outside of one.
 	records *[]byte
+}
+
+func (c *batchingConn) Read(data []byte) (int, error) { return c.getStream().Read(data) }
+
+func (c *batchingConn) getStream() io.ReadWriter {
+	if c.bulk != nil {
+		return c.bulk
+	}
+	return c.Conn
 }
 
 func (c *batchingConn) Write(data []byte) (int, error) {
@@ -49,7 +61,7 @@ func (c *batchingConn) beginBatch() {
 func (c *batchingConn) sendBatch() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, err := c.Conn.Write(*c.records)
+	_, err := c.getStream().Write(*c.records)
 	*c.records = (*c.records)[:0]
 	recordBuffers.Put(c.records)
 	c.records = nil
@@ -86,7 +98,9 @@ func NewBulkConn(conn net.Conn) net.Conn {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, bulkTrafficClass)
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, bulkPriority)
 	})
-	return NewBatchedConn(conn)
+	batched := NewBatchedConn(conn).(*bulkConn)
+	batched.raw.bulk = &bulkSocket{socket: batched.socket}
+	return batched
 }
 
 // SetPacingRate makes the kernel space packets at bytesPerSecond, or lifts that limit if it is 0.
