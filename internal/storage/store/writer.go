@@ -12,6 +12,9 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
+// preloadedLeafCount divides fanout, so that the leaves of one read have one parent.
+const preloadedLeafCount = 16
+
 var zeroPage [pageSize]byte
 
 // WriterOptions configures a Writer.
@@ -96,6 +99,11 @@ func (w *Writer) WriteAt(ctx context.Context, data []byte, offset uint64) error 
 	return w.applyChange(sparse.Extent{Offset: offset, Length: uint64(len(data))}, func(pages pageRange) error {
 		base := w.base.getTree(ctx)
 		for page := pages.first; page < pages.end; {
+			if page == pages.first || page%(preloadedLeafCount*fanout) == 0 {
+				if err := preloadLeaves(base, page, pages.end); err != nil {
+					return err
+				}
+			}
 			pageCount := min(fanout-page%fanout, pages.end-page)
 			if err := w.writeLeafPages(ctx, base, page, data[:pageCount*pageSize]); err != nil {
 				return err
@@ -105,6 +113,27 @@ func (w *Writer) WriteAt(ctx context.Context, data []byte, offset uint64) error 
 		}
 		return nil
 	})
+}
+
+// preloadLeaves caches the leaf nodes from page on with one read. It stops at endPage, or at a multiple of preloadedLeafCount.
+func preloadLeaves(base tree, page, endPage uint64) error {
+	const groupPageCount = preloadedLeafCount * fanout
+	endPage = min(endPage, page-page%groupPageCount+groupPageCount)
+	if page/fanout == (endPage-1)/fanout {
+		return nil
+	}
+	_, siblings, err := base.findChildren(span{firstPage: page}.getParent().getParent())
+	if err != nil {
+		return err
+	}
+	var leaves []block
+	for _, top := range siblings {
+		if top.level == 1 && top.overlaps(pageRange{page, endPage}) {
+			leaves = append(leaves, top)
+		}
+	}
+	_, err = base.load(leaves)
+	return err
 }
 
 // Clear implements sparse.Writer.
