@@ -45,7 +45,8 @@ func (m *recentMinimum) get() time.Duration { return min(m.current, m.previous) 
 type delayFilter struct {
 	base, median recentMinimum
 	// history holds the latest round trips, and recent those that were measured beside data.
-	history, recent []time.Duration
+	history []time.Duration
+	recent  [activityCount][]time.Duration
 	// isPresumedNoisy stands in for the jitter until that is known.
 	isPresumedNoisy bool
 }
@@ -66,9 +67,9 @@ func (f *delayFilter) addRoundTrip(now time.Time, roundTrip time.Duration) {
 }
 
 // measureDelay takes a round trip beside data, and returns the delay that has lasted.
-func (f *delayFilter) measureDelay(roundTrip time.Duration) time.Duration {
-	f.recent = appendBounded(f.recent, roundTrip, recentSampleCount)
-	return slices.Min(f.recent) - f.base.get()
+func (f *delayFilter) measureDelay(during activity, roundTrip time.Duration) time.Duration {
+	f.recent[during] = appendBounded(f.recent[during], roundTrip, recentSampleCount)
+	return slices.Min(f.recent[during]) - f.base.get()
 }
 
 // getJitter is at most the base, because on a short path more is a queue that has not drained yet.

@@ -48,8 +48,9 @@ type Pacer struct {
 	wakeup     chan struct{}
 	phases     phaseDetector
 
-	mu              sync.Mutex
-	controller      controller
+	mu sync.Mutex
+	// The queue that the ranks' own messages build says nothing about the rate while they compute.
+	controllers     [activityCount]controller
 	paths           map[string]*path
 	probedPathCount int
 	// waiting holds the frames that wait for a chunk, in the order of their arrival.
@@ -67,7 +68,8 @@ type Pacer struct {
 // NewPacer returns a Pacer, which the caller must close.
 func NewPacer(config Config) *Pacer {
 	maxRate := cmp.Or(float64(config.MaxBytesPerSecond), maxFloorRate)
-	p := &Pacer{config: config, wakeup: make(chan struct{}, 1), controller: newController(maxRate), paths: map[string]*path{}}
+	p := &Pacer{config: config, wakeup: make(chan struct{}, 1), paths: map[string]*path{}}
+	p.controllers = [activityCount]controller{newController(maxRate), newController(maxRate)}
 	p.phases.jobs, p.phases.phase.computingShare = map[string]*observedJob{}, 1
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.goroutines.Go(p.runScheduler)
@@ -112,7 +114,7 @@ func (p *Pacer) runScheduler() {
 			p.mu.Unlock()
 			current := p.phases.readPhase(now)
 			p.mu.Lock()
-			p.phase = current
+			p.setPhaseLocked(current)
 		}
 		if delay := p.grantChunksLocked(time.Now()); delay > 0 {
 			due = time.After(delay)
@@ -124,6 +126,17 @@ func (p *Pacer) runScheduler() {
 		case <-p.wakeup:
 		case <-due:
 		}
+	}
+}
+
+func (p *Pacer) getControllerLocked() *controller { return &p.controllers[p.phase.activity] }
+
+// setPhaseLocked converts the rest of the wait for the previous chunk to the rate of the new phase.
+func (p *Pacer) setPhaseLocked(current phase) {
+	previousRate := p.selectRateLocked(current.time)
+	p.phase = current
+	if wait := p.sendTime.Sub(current.time); wait > 0 {
+		p.sendTime = current.time.Add(time.Duration(float64(wait) * previousRate / p.selectRateLocked(current.time)))
 	}
 }
 
@@ -182,7 +195,7 @@ func (p *Pacer) selectRateLocked(now time.Time) float64 {
 			transfers, floor = append(transfers, f.transfer), floor+rate
 		}
 	}
-	return math.Min(max(p.controller.rate, floor), p.controller.maxRate)
+	return math.Min(max(p.getControllerLocked().rate, floor), p.getControllerLocked().maxRate)
 }
 
 // selectFrameLocked returns the first of the most important frames that may be sent, or nil.
@@ -207,7 +220,7 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 			windowBytes = f.path.computeUrgentWindowBytes(now)
 		} else if now.Before(p.preemptionEnd) {
 			windowBytes = fullWindowBytes
-		} else if rate > p.controller.rate || f.transfer.computeFloorRate(now) > 0 {
+		} else if rate > p.getControllerLocked().rate || f.transfer.computeFloorRate(now) > 0 {
 			windowBytes = fullWindowBytes / max(p.probedPathCount, 1)
 		}
 		if busyBytes[f.path] < windowBytes {

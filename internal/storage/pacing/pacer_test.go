@@ -89,7 +89,7 @@ func TestLateSaveGetsTheFullWindowAtTheControllersRate(t *testing.T) {
 		transfer := NewTransfer(Demand{Class: Save, Deadline: time.Now().Add(15 * time.Second)})
 		transfer.AddExpectedBytes(300 * mebibyte)
 		frame := &Frame{transfer: transfer, path: &path{grantedBytes: fullWindowBytes / 2}}
-		pacer := &Pacer{controller: controller{rate: linkRate, maxRate: maxFloorRate}, waiting: []*Frame{frame}}
+		pacer := &Pacer{controllers: [activityCount]controller{{rate: linkRate, maxRate: maxFloorRate}}, waiting: []*Frame{frame}}
 		for _, isLate := range []bool{false, true} {
 			now := time.Now()
 			if isSelected := pacer.selectFrameLocked(now, pacer.selectRateLocked(now)) != nil; isSelected != isLate {
@@ -261,7 +261,7 @@ func TestOverdueFrameThatWaitsForTheRateDoesNotBlockAnUrgentOne(t *testing.T) {
 	now := time.Now()
 	overdue := &Frame{transfer: NewTransfer(Demand{Class: Save}), path: &path{}, isAdmitted: true, grantTime: now.Add(-maxChunkInterval)}
 	urgent := &Frame{transfer: NewTransfer(Demand{Class: Urgent}), path: &path{}}
-	pacer := &Pacer{controller: controller{rate: minRate, maxRate: maxFloorRate}, waiting: []*Frame{overdue, urgent}}
+	pacer := &Pacer{controllers: [activityCount]controller{{rate: minRate, maxRate: maxFloorRate}}, waiting: []*Frame{overdue, urgent}}
 	for delay, expected := range map[time.Duration]*Frame{0: overdue, time.Millisecond: urgent} {
 		if pacer.sendTime = now.Add(delay); pacer.selectFrameLocked(now, minRate) != expected {
 			t.Errorf("the rate allows a chunk in %v, and the other frame is selected, expected that of class %d", delay, expected.transfer.GetClass())

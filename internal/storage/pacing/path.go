@@ -141,13 +141,15 @@ func (p *Pacer) applyProbe(target *path, now time.Time, result probeResult) {
 	if result.isPreempted || now.Before(p.preemptionEnd) || now.Sub(target.grantTime) > result.roundTrip+probeInterval {
 		return
 	}
-	if excess := target.filter.measureDelay(result.roundTrip) - target.filter.computeTargetDelay(p.controller.rate); excess > 0 {
+	during := p.phase.getActivitySince(now.Add(-result.roundTrip))
+	controller := &p.controllers[during]
+	if excess := target.filter.measureDelay(during, result.roundTrip) - target.filter.computeTargetDelay(controller.rate); excess > 0 {
 		if target.filter.isNoisy() {
 			excess = 0 // Most of it is a stall of the path, and the window already bounds the queue.
 		}
-		p.controller.decrease(excess)
+		controller.decrease(excess)
 	} else if p.limitTime.After(p.increaseTime) && p.windowTime.Before(p.increaseTime) {
-		p.controller.increase(min(now.Sub(p.increaseTime), maxIncreasePeriod))
+		controller.increase(min(now.Sub(p.increaseTime), maxIncreasePeriod))
 	}
 	p.increaseTime = now
 }

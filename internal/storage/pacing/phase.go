@@ -42,6 +42,27 @@ type phase struct {
 	isCommunicating bool
 	// computingShare is a moving average of the time in which no job communicated.
 	computingShare float64
+	// activity selects the controller, and messageTime is when it was last inMPI.
+	activity    activity
+	messageTime time.Time
+}
+
+// activity separates the times in which ranks may load the link from those in which they leave it free.
+type activity int
+
+const (
+	computing activity = iota
+	// inMPI includes a long call, and the margin before a phase of computation is expected to end.
+	inMPI
+	activityCount
+)
+
+// getActivitySince returns computing only if it has lasted since start.
+func (p phase) getActivitySince(start time.Time) activity {
+	if p.messageTime.Before(start) {
+		return p.activity
+	}
+	return inMPI
 }
 
 type observedJob struct {
@@ -86,10 +107,13 @@ func (d *phaseDetector) addRank(jobID string, rank *observedRank) (remove func()
 func (d *phaseDetector) readPhase(now time.Time) phase {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	current, value := phase{time: now}, 1.0
+	current, value := phase{time: now, messageTime: d.phase.messageTime}, 1.0
 	for _, job := range d.jobs {
 		if job.isCommunicating(now) {
 			current.isCommunicating, value = true, 0
+		}
+		if current.isCommunicating || job.phaseStart.Equal(now) {
+			current.activity, current.messageTime = inMPI, now
 		}
 	}
 	weight := -math.Expm1(-min(now.Sub(d.phase.time), stallTimeout).Seconds() / sharePeriod.Seconds())
