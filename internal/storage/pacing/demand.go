@@ -86,6 +86,10 @@ func (t *Transfer) computeLag(now time.Time) float64 {
 	return t.computeRequiredRate(now) * t.dueTime.Sub(t.startTime).Seconds() / float64(max(t.expectedBytes.Load(), 1))
 }
 
+func (t *Transfer) mayWaitForRanks(now time.Time) bool {
+	return t.GetClass() < Precopy && t.computeLag(now) < severeLag
+}
+
 // computeFloorRate returns the bytes per second with which a late transfer catches up, or 0.
 func (t *Transfer) computeFloorRate(now time.Time) float64 {
 	if t.computeLag(now) <= slightLag {

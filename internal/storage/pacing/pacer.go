@@ -70,7 +70,7 @@ func NewPacer(config Config) *Pacer {
 	maxRate := cmp.Or(float64(config.MaxBytesPerSecond), maxFloorRate)
 	p := &Pacer{config: config, wakeup: make(chan struct{}, 1), paths: map[string]*path{}}
 	p.controllers = [activityCount]controller{newController(maxRate), newController(maxRate)}
-	p.phases.jobs, p.phases.phase.computingShare = map[string]*observedJob{}, 1
+	p.phases.jobs, p.phases.phase = map[string]*observedJob{}, phase{computingShare: 1, burstFreeShare: 1}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.goroutines.Go(p.runScheduler)
 	return p
@@ -191,6 +191,8 @@ func (p *Pacer) selectRateLocked(now time.Time) float64 {
 			rate := f.transfer.computeFloorRate(now)
 			if p.keepsToPhasesLocked(now, f) {
 				rate /= p.phase.computingShare
+			} else if p.avoidsBurstsLocked(now, f) {
+				rate /= p.phase.burstFreeShare
 			}
 			transfers, floor = append(transfers, f.transfer), floor+rate
 		}
@@ -240,7 +242,12 @@ func (p *Pacer) mustYieldLocked(now time.Time, f *Frame) bool {
 	case now.Before(p.preemptionEnd) || now.Before(f.path.preemptionEnd):
 		return true
 	}
-	return p.phase.isCommunicating && p.keepsToPhasesLocked(now, f)
+	return p.phase.isCommunicating && p.keepsToPhasesLocked(now, f) || p.phase.isBurst && p.avoidsBurstsLocked(now, f)
+}
+
+// avoidsBurstsLocked reports whether f waits while a rank exchanges a series of messages, each of which it would delay.
+func (p *Pacer) avoidsBurstsLocked(now time.Time, f *Frame) bool {
+	return p.phase.burstFreeShare >= minBurstFreeShare && f.transfer.mayWaitForRanks(now)
 }
 
 // keepsToPhasesLocked reports whether f is sent only while the ranks compute. That costs rate, of which
@@ -250,7 +257,7 @@ func (p *Pacer) keepsToPhasesLocked(now time.Time, f *Frame) bool {
 	if f.path.filter.isNoisy() {
 		minShare = minNoisyComputingShare
 	}
-	return p.phase.computingShare >= minShare && f.transfer.GetClass() < Precopy && f.transfer.computeLag(now) < severeLag
+	return p.phase.computingShare >= minShare && f.transfer.mayWaitForRanks(now)
 }
 
 // compareFrames returns a negative number if a precedes b.

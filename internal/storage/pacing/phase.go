@@ -21,6 +21,10 @@ const (
 	phaseMarginShare = 0.25
 	maxPhaseMargin   = 8 * time.Millisecond
 	minPhaseLength   = 4 * pollInterval
+	// A burst is a series of messages: a rank has completed calls in each of two intervals between polls, both within
+	// burstTime. It counts as going on for as long again. Transfers avoid bursts that leave minBurstFreeShare of the time.
+	burstTime         = 5 * pollInterval / 2
+	minBurstFreeShare = 0.3
 )
 
 // ObservableRank tells what a rank does at this instant. callCount changes with each completed MPI call.
@@ -38,10 +42,10 @@ type phaseDetector struct {
 
 // phase is what the host's ranks did at one time.
 type phase struct {
-	time            time.Time
-	isCommunicating bool
-	// computingShare is a moving average of the time in which no job communicated.
-	computingShare float64
+	time                     time.Time
+	isCommunicating, isBurst bool
+	// The shares are moving averages of the time in which no job communicated, and in which none had a burst.
+	computingShare, burstFreeShare float64
 	// activity selects the controller, and messageTime is when it was last inMPI.
 	activity    activity
 	messageTime time.Time
@@ -69,6 +73,8 @@ type observedJob struct {
 	ranks []*observedRank
 	// activityTime is when a rank last completed a call or all computed, and phaseStart when one was last in MPI.
 	activityTime, phaseStart, pollTime time.Time
+	// burstEnd is when the latest burst counts as over.
+	burstEnd time.Time
 	// phaseLengths are those of the latest phases of computation.
 	phaseLengths []time.Duration
 }
@@ -76,6 +82,8 @@ type observedJob struct {
 type observedRank struct {
 	ObservableRank
 	callCount uint64
+	// callTime is when callCount last changed.
+	callTime time.Time
 }
 
 // ObserveRank makes transfers avoid the messages of a rank of the job with the given ID, until stop is called.
@@ -107,19 +115,26 @@ func (d *phaseDetector) addRank(jobID string, rank *observedRank) (remove func()
 func (d *phaseDetector) readPhase(now time.Time) phase {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	current, value := phase{time: now, messageTime: d.phase.messageTime}, 1.0
+	current := phase{time: now, messageTime: d.phase.messageTime}
 	for _, job := range d.jobs {
-		if job.isCommunicating(now) {
-			current.isCommunicating, value = true, 0
-		}
+		current.isCommunicating = job.isCommunicating(now) || current.isCommunicating
+		current.isBurst = current.isBurst || now.Before(job.burstEnd)
 		if current.isCommunicating || job.phaseStart.Equal(now) {
 			current.activity, current.messageTime = inMPI, now
 		}
 	}
 	weight := -math.Expm1(-min(now.Sub(d.phase.time), stallTimeout).Seconds() / sharePeriod.Seconds())
-	current.computingShare = d.phase.computingShare + weight*(value-d.phase.computingShare)
+	current.computingShare = updateShare(d.phase.computingShare, weight, !current.isCommunicating)
+	current.burstFreeShare = updateShare(d.phase.burstFreeShare, weight, !current.isBurst)
 	d.phase = current
 	return current
+}
+
+func updateShare(share, weight float64, isIncluded bool) float64 {
+	if isIncluded {
+		return share + weight*(1-share)
+	}
+	return share - weight*share
 }
 
 // isCommunicating reports whether the job exchanges messages, or is about to.
@@ -128,7 +143,10 @@ func (j *observedJob) isCommunicating(now time.Time) bool {
 	for _, rank := range j.ranks {
 		isInsideMPI, callCount, isKnown := rank.ReadActivity()
 		if isKnown && callCount != rank.callCount {
-			rank.callCount, j.activityTime, isComputing = callCount, now, false
+			if now.Sub(rank.callTime) < burstTime {
+				j.burstEnd = now.Add(burstTime)
+			}
+			rank.callCount, rank.callTime, j.activityTime, isComputing = callCount, now, now, false
 		}
 		isComputing = isComputing && (!isKnown || !isInsideMPI)
 	}

@@ -55,6 +55,10 @@ func TestSaveTakesWhatRanksLeaveOfTheLink(t *testing.T) {
 		{computation: 90 * time.Millisecond, messageCount: 2, messageBytes: mebibyte},
 		{computation: 5 * time.Millisecond, messageCount: 4, messageBytes: 64 << 10},
 		{computation: 20 * time.Millisecond, messageCount: 90, messageBytes: 100},
+		{computation: 5 * time.Millisecond, messageCount: 30, messageBytes: 100},
+		{computation: 3 * time.Millisecond, messageCount: 2, messageBytes: 100},
+		{computation: 1 * time.Millisecond, messageCount: 2, messageBytes: 100},
+		{computation: 20 * time.Millisecond, messageCount: 16, messageBytes: 8 << 10},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			link := newTestLink(t, linkRate)
