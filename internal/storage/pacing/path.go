@@ -111,9 +111,9 @@ func (p *Pacer) probeWhileUsed(target *path) {
 	client := probeClient{dial: p.config.Dial, address: target.address}
 	defer client.close()
 	for p.continueProbing(target) {
-		delay := probeRetryDelay
+		delay, during := probeRetryDelay, p.getActivity()
 		if result, err := client.probe(p.ctx); err == nil {
-			p.applyProbe(target, time.Now(), result)
+			p.applyProbe(target, time.Now(), during, result)
 			delay = probeInterval - result.roundTrip
 		}
 		sleep(p.ctx, delay)
@@ -130,7 +130,14 @@ func (p *Pacer) continueProbing(target *path) bool {
 	return target.isProbed
 }
 
-func (p *Pacer) applyProbe(target *path, now time.Time, result probeResult) {
+func (p *Pacer) getActivity() activity {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.phase.activity
+}
+
+// applyProbe takes the activity at the probe's start. The queue that delayed it may also have prolonged a later one.
+func (p *Pacer) applyProbe(target *path, now time.Time, during activity, result probeResult) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	target.filter.addRoundTrip(now, result.roundTrip)
@@ -141,7 +148,6 @@ func (p *Pacer) applyProbe(target *path, now time.Time, result probeResult) {
 	if result.isPreempted || now.Before(p.preemptionEnd) || now.Sub(target.grantTime) > result.roundTrip+probeInterval {
 		return
 	}
-	during := p.phase.getActivitySince(now.Add(-result.roundTrip))
 	controller := &p.controllers[during]
 	if excess := target.filter.measureDelay(during, result.roundTrip) - target.filter.computeTargetDelay(controller.rate); excess > 0 {
 		if target.filter.isNoisy() {

@@ -21,6 +21,9 @@ const (
 	phaseMarginShare = 0.25
 	maxPhaseMargin   = 8 * time.Millisecond
 	minPhaseLength   = 4 * pollInterval
+	// In phases of computation below longPhaseLength, too few probes see the queue that a rate of their own would
+	// build, and a pause for each burst would gain nothing (journal/save-rate.md).
+	longPhaseLength = 3 * probeInterval
 	// A burst is a series of messages: a rank has completed calls in each of two intervals between polls, both within
 	// burstTime. It counts as going on for as long again. Transfers avoid bursts that leave minBurstFreeShare of the time.
 	burstTime         = 5 * pollInterval / 2
@@ -46,9 +49,8 @@ type phase struct {
 	isCommunicating, isBurst bool
 	// The shares are moving averages of the time in which no job communicated, and in which none had a burst.
 	computingShare, burstFreeShare float64
-	// activity selects the controller, and messageTime is when it was last inMPI.
-	activity    activity
-	messageTime time.Time
+	// activity selects the controller.
+	activity activity
 }
 
 // activity separates the times in which ranks may load the link from those in which they leave it free.
@@ -56,18 +58,10 @@ type activity int
 
 const (
 	computing activity = iota
-	// inMPI includes a long call, and the margin before a phase of computation is expected to end.
+	// inMPI includes a long call, a short phase of computation, and the margin before a long one is expected to end.
 	inMPI
 	activityCount
 )
-
-// getActivitySince returns computing only if it has lasted since start.
-func (p phase) getActivitySince(start time.Time) activity {
-	if p.messageTime.Before(start) {
-		return p.activity
-	}
-	return inMPI
-}
 
 type observedJob struct {
 	ranks []*observedRank
@@ -115,12 +109,13 @@ func (d *phaseDetector) addRank(jobID string, rank *observedRank) (remove func()
 func (d *phaseDetector) readPhase(now time.Time) phase {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	current := phase{time: now, messageTime: d.phase.messageTime}
+	current := phase{time: now}
 	for _, job := range d.jobs {
 		current.isCommunicating = job.isCommunicating(now) || current.isCommunicating
-		current.isBurst = current.isBurst || now.Before(job.burstEnd)
-		if current.isCommunicating || job.phaseStart.Equal(now) {
-			current.activity, current.messageTime = inMPI, now
+		hasLongPhases := max(job.getExpectedLength(), now.Sub(job.phaseStart)) >= longPhaseLength
+		current.isBurst = current.isBurst || hasLongPhases && now.Before(job.burstEnd)
+		if current.isCommunicating || job.phaseStart.Equal(now) || !hasLongPhases {
+			current.activity = inMPI
 		}
 	}
 	weight := -math.Expm1(-min(now.Sub(d.phase.time), stallTimeout).Seconds() / sharePeriod.Seconds())
@@ -135,6 +130,14 @@ func updateShare(share, weight float64, isIncluded bool) float64 {
 		return share + weight*(1-share)
 	}
 	return share - weight*share
+}
+
+// getExpectedLength returns 0 until a phase of computation has ended.
+func (j *observedJob) getExpectedLength() time.Duration {
+	if len(j.phaseLengths) == 0 {
+		return 0
+	}
+	return computeMedian(j.phaseLengths)
 }
 
 // isCommunicating reports whether the job exchanges messages, or is about to.
@@ -159,9 +162,6 @@ func (j *observedJob) isCommunicating(now time.Time) bool {
 		return now.Sub(j.activityTime) < stallTimeout
 	}
 	j.activityTime, j.pollTime = now, now
-	if len(j.phaseLengths) == 0 {
-		return false
-	}
-	expectedLength := computeMedian(j.phaseLengths)
+	expectedLength := j.getExpectedLength()
 	return (length - expectedLength).Abs() < min(time.Duration(phaseMarginShare*float64(expectedLength)), maxPhaseMargin)
 }

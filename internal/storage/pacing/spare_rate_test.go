@@ -59,6 +59,8 @@ func TestSaveTakesWhatRanksLeaveOfTheLink(t *testing.T) {
 		{computation: 3 * time.Millisecond, messageCount: 2, messageBytes: 100},
 		{computation: 1 * time.Millisecond, messageCount: 2, messageBytes: 100},
 		{computation: 20 * time.Millisecond, messageCount: 16, messageBytes: 8 << 10},
+		{computation: 16 * time.Millisecond, messageCount: 4, messageBytes: 100},
+		{computation: 17 * time.Millisecond, messageCount: 2, messageBytes: 1 << 20},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			link := newTestLink(t, linkRate)
