@@ -79,7 +79,7 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags := flag.NewFlagSet("night", flag.ContinueOnError)
 	shapeName := flags.String("shape", "local", "local, dense, small, wide, deep or full; it sets the defaults of the flags that describe jobs and hosts")
 	o.addFlags(flags)
-	workloadName := flags.String("workload", "mixed", "what bounds a step: mixed, memory or latency")
+	workloadName := flags.String("workload", "mixed", "what bounds a step: mixed, memory, latency or bandwidth")
 	noiseKinds := flags.String("noise-kinds", "", "keep only the episodes of this comma-separated `list` of kinds, as the report names them")
 	gang := flags.String("gang", "bin/gang", "`path` of the binary under test")
 	runList := flags.String("runs", "night,mpirun", runsUsage)
@@ -114,7 +114,7 @@ func parseOptions(arguments []string) (o options, err error) {
 		return o, err
 	}
 	if o.workload, isKnown = workloads[*workloadName]; !isKnown {
-		return o, fmt.Errorf("--workload is %q, expected mixed, memory or latency", *workloadName)
+		return o, fmt.Errorf("--workload is %q, expected mixed, memory, latency or bandwidth", *workloadName)
 	}
 	if o.episodeDuration <= 0 {
 		return o, fmt.Errorf("--episode-duration is %s, expected a positive duration", o.episodeDuration)

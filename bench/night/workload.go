@@ -13,6 +13,8 @@ type workload struct {
 	solverIterationCount int
 	// sweepMebibytes is the most memory that a step rewrites.
 	sweepMebibytes int
+	// transposeMebibytes of each rank pass an Alltoall in every step.
+	transposeMebibytes int
 	// imbalancePercent is extra arithmetic that moves across the ranks.
 	imbalancePercent int
 	// lightCoverage and heavyCoverage should leave plain MPI a goodput of 0.75 to 0.85 and of 0.45 to 0.55 in
@@ -21,9 +23,10 @@ type workload struct {
 }
 
 var workloads = map[string]workload{
-	"mixed":   {arithmeticShare: 1, solverIterationCount: 4, sweepMebibytes: 128, lightCoverage: 0.17, heavyCoverage: 0.52},
-	"memory":  {arithmeticShare: 0.25, solverIterationCount: 4, sweepMebibytes: 512, imbalancePercent: 100, lightCoverage: 0.24, heavyCoverage: 0.78},
-	"latency": {arithmeticShare: 0.25, solverIterationCount: 47, sweepMebibytes: 4, imbalancePercent: 50, lightCoverage: 0.12, heavyCoverage: 0.33},
+	"mixed":     {arithmeticShare: 1, solverIterationCount: 4, sweepMebibytes: 128, lightCoverage: 0.17, heavyCoverage: 0.52},
+	"memory":    {arithmeticShare: 0.25, solverIterationCount: 4, sweepMebibytes: 512, imbalancePercent: 100, lightCoverage: 0.24, heavyCoverage: 0.78},
+	"latency":   {arithmeticShare: 0.25, solverIterationCount: 47, sweepMebibytes: 4, imbalancePercent: 50, lightCoverage: 0.12, heavyCoverage: 0.33},
+	"bandwidth": {arithmeticShare: 3, solverIterationCount: 4, sweepMebibytes: 128, transposeMebibytes: 8, lightCoverage: 0.17, heavyCoverage: 0.52},
 }
 
 func (o options) listModelArguments(stepCount int) []string {
@@ -32,6 +35,6 @@ func (o options) listModelArguments(stepCount int) []string {
 		"--steps", strconv.Itoa(stepCount), "--step-ms", fmt.Sprintf("%.2f", w.arithmeticShare*float64(o.arithmeticMilliseconds)),
 		"--solver-iterations", strconv.Itoa(w.solverIterationCount), "--imbalance-percent", strconv.Itoa(w.imbalancePercent),
 		"--memory-mib", strconv.Itoa(o.rankMebibytes), "--dirty-percent", strconv.Itoa(o.dirtyPercent), "--sweep-mib", strconv.Itoa(w.sweepMebibytes),
-		"--history-interval", "0", "--timestamps",
+		"--transpose-mib", strconv.Itoa(w.transposeMebibytes), "--history-interval", "0", "--timestamps",
 	}
 }

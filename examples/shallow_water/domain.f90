@@ -2,10 +2,10 @@
 module domain
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use mpi_f08
-  use options, only: n => tile_size
+  use options, only: n => tile_size, transpose_mebibytes
   implicit none
   private
-  public :: decompose_domain, exchange_halo, sum_globally
+  public :: decompose_domain, exchange_halo, sum_globally, transpose_scratch
 
   type(MPI_Comm), public, protected :: grid
   integer, public, protected :: rank, rank_count
@@ -49,6 +49,16 @@ contains
     call MPI_Waitall(4, requests, MPI_STATUSES_IGNORE)
     lower_halo = incoming(:, upward)
     upper_halo = incoming(:, downward)
+  end subroutine
+
+  ! Loads the network as the transposition of a spectral model does. It changes no result.
+  subroutine transpose_scratch()
+    real(real64), allocatable, save :: outgoing(:), incoming(:)
+    integer :: part_size
+    part_size = transpose_mebibytes * (2**20 / 8) / rank_count
+    if (part_size == 0) return
+    if (.not. allocated(outgoing)) allocate(outgoing(part_size * rank_count), incoming(part_size * rank_count), source=0d0)
+    call MPI_Alltoall(outgoing, part_size, MPI_DOUBLE_PRECISION, incoming, part_size, MPI_DOUBLE_PRECISION, grid)
   end subroutine
 
   ! Returns the sum of term over all ranks, with a resolution of 2**(-60). It adds fixed-point

@@ -4,7 +4,7 @@
 program shallow_water
   use, intrinsic :: iso_fortran_env, only: real64
   use mpi_f08
-  use domain, only: decompose_domain
+  use domain, only: decompose_domain, transpose_scratch
   use dynamics
   use options
   use output
@@ -31,6 +31,7 @@ program shallow_water
     wind = compute_wind(step)
     if (writes_work_times) call cpu_time(work_end)
     call rewrite_memory(wind + elevation(1, 1))
+    call transpose_scratch()
     call advance_dynamics(wind)
     if (is_due(report_interval)) call write_report(step)
     if (is_due(history_interval)) then

@@ -16,6 +16,7 @@ module options
   integer, public, protected :: memory_mebibytes = 16
   real(real64), public, protected :: dirty_percent = 40
   integer, public, protected :: sweep_mebibytes = 64
+  integer, public, protected :: transpose_mebibytes = 0
   integer, public, protected :: report_interval = 10
   integer, public, protected :: history_interval = 50
   logical, public, protected :: writes_timestamps = .false., writes_work_times = .false.
@@ -30,6 +31,7 @@ module options
     '  --memory-mib N         memory of each rank, besides the grid (16)', &
     '  --dirty-percent P      share of that memory that keeps changing (40)', &
     '  --sweep-mib N          most memory rewritten in one step (64)', &
+    '  --transpose-mib N      scratch data of each rank in an Alltoall in every step (0)', &
     '  --tile N               grid points along each side of the tile of a rank (24)', &
     '  --solver-iterations N  each has two Allreduces and one halo exchange (12)', &
     '  --report-interval N    steps between lines on stdout and in model.log; 0: none (10)', &
@@ -54,6 +56,7 @@ contains
       case ('--memory-mib');        memory_mebibytes = read_integer(0, 1048576)
       case ('--dirty-percent');     dirty_percent = read_real(0, 100)
       case ('--sweep-mib');         sweep_mebibytes = read_integer(1, 1048576)
+      case ('--transpose-mib');     transpose_mebibytes = read_integer(0, 1024)
       case ('--tile');              tile_size = read_integer(4, 2048)
       case ('--solver-iterations'); solver_iterations = read_integer(4, 10000)
       case ('--report-interval');   report_interval = read_integer(0, 999999999)
