@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -46,34 +45,35 @@ func (r *exchangingRank) measureStep(period time.Duration) time.Duration {
 }
 
 func TestSaveTakesWhatRanksLeaveOfTheLink(t *testing.T) {
-	for _, rank := range []*exchangingRank{
-		{computation: 60 * time.Millisecond, messageCount: 3, messageBytes: mebibyte},
-		{computation: 60 * time.Millisecond, messageCount: 24, messageBytes: 128 << 10},
-		{computation: 30 * time.Millisecond, messageCount: 8, messageBytes: 384 << 10},
-		{computation: 20 * time.Millisecond, messageCount: 8, messageBytes: 128 << 10},
-		{computation: 400 * time.Millisecond, messageCount: 20, messageBytes: mebibyte},
-		{computation: 90 * time.Millisecond, messageCount: 2, messageBytes: mebibyte},
-		{computation: 5 * time.Millisecond, messageCount: 4, messageBytes: 64 << 10},
-		{computation: 20 * time.Millisecond, messageCount: 90, messageBytes: 100},
-		{computation: 5 * time.Millisecond, messageCount: 30, messageBytes: 100},
-		{computation: 3 * time.Millisecond, messageCount: 2, messageBytes: 100},
-		{computation: 1 * time.Millisecond, messageCount: 2, messageBytes: 100},
-		{computation: 20 * time.Millisecond, messageCount: 16, messageBytes: 8 << 10},
-		{computation: 16 * time.Millisecond, messageCount: 4, messageBytes: 100},
-		{computation: 17 * time.Millisecond, messageCount: 2, messageBytes: 1 << 20},
+	for name, test := range map[string]struct {
+		computation                time.Duration
+		messageCount, messageBytes int
+		// minShare is of the rate that the undisturbed rank leaves.
+		minShare, maxSlowdown float64
+	}{
+		"large messages":             {60 * time.Millisecond, 3, mebibyte, 0.7, 0.07},
+		"many medium messages":       {60 * time.Millisecond, 24, 128 << 10, 0.7, 0.07},
+		"long steps":                 {400 * time.Millisecond, 20, mebibyte, 0.7, 0.07},
+		"a series of small messages": {20 * time.Millisecond, 90, 100, 0.3, 0.1},
+		// A rate of its own for such phases would overshoot, and double the step.
+		"short phases": {5 * time.Millisecond, 4, 64 << 10, 0.7, 0.5},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			link := newTestLink(t, linkRate)
-			sender := link.addSender(0)
-			defer sender.ObserveRank("job", rank)()
-			rank.start(link)
-			quietStep := rank.computation + time.Duration(rank.messageCount)*(baseRoundTrip+time.Duration(rank.messageBytes)*time.Second/linkRate)
-			spareRate := linkRate - float64(rank.messageCount*rank.messageBytes)/quietStep.Seconds()
-			save := link.startTransfer(sender, Demand{Class: Save}, 0)
-			time.Sleep(2 * time.Second)
-			var step time.Duration
-			rate := measureRates(func() { step = rank.measureStep(20 * time.Second) }, save)[0]
-			fmt.Printf("%v %dx%d: %.0f%% of spare, step +%.1f%%\n", rank.computation, rank.messageCount, rank.messageBytes, 100*rate/spareRate, 100*(float64(step)/float64(quietStep)-1))
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				link, rank := newTestLink(t, linkRate), &exchangingRank{computation: test.computation, messageCount: test.messageCount, messageBytes: test.messageBytes}
+				sender := link.addSender(0)
+				defer sender.ObserveRank("job", rank)()
+				rank.start(link)
+				quietStep := test.computation + time.Duration(test.messageCount)*(baseRoundTrip+time.Duration(test.messageBytes)*time.Second/linkRate)
+				spareRate := linkRate - float64(test.messageCount*test.messageBytes)/quietStep.Seconds()
+				save := link.startTransfer(sender, Demand{Class: Save}, 0)
+				time.Sleep(2 * time.Second)
+				var step time.Duration
+				checkRate(t, "the save", measureRates(func() { step = rank.measureStep(20 * time.Second) }, save)[0], test.minShare*spareRate, linkRate)
+				if maxStep := time.Duration((1 + test.maxSlowdown) * float64(quietStep)); step > maxStep {
+					t.Errorf("a step takes %v, expected at most %v", step, maxStep)
+				}
+			})
 		})
 	}
 }
