@@ -109,7 +109,7 @@ func (d *phaseDetector) addRank(jobID string, rank *observedRank) (remove func()
 func (d *phaseDetector) readPhase(now time.Time) phase {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	current := phase{time: now}
+	current := phase{time: now, activity: computing}
 	for _, job := range d.jobs {
 		current.isCommunicating = job.isCommunicating(now) || current.isCommunicating
 		hasLongPhases := max(job.getExpectedLength(), now.Sub(job.phaseStart)) >= longPhaseLength
