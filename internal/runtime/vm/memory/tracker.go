@@ -59,7 +59,8 @@ type Options struct {
 	// DefersPages makes a Live capture with OmitsPages treat the pages that the last capture can omit as
 	// unpopulated, and protect nothing. The last capture then omits them all, changed or not.
 	DefersPages bool
-	// KeepsCleanPages exempts from DefersPages the pages that equal the base image.
+	// KeepsCleanPages exempts from DefersPages the pages that equal the base image. The others count as omitted, so a
+	// destination allocates them while it loads those.
 	KeepsCleanPages bool
 	// IsPresave makes a Live capture with OmitsPages leave out all that has changed since the previous capture, which may
 	// have been discarded. The image keeps the older contents of those pages.
@@ -223,10 +224,7 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 	}
 	omittable := pages.populated.intersect(large).subtract(pages.private).subtract(space.access.shared)
 	var deferredBytes uint64
-	if options.DefersPages && options.KeepsCleanPages {
-		omittable = omittable.subtract(previous.clean)
-	}
-	if options.DefersPages {
+	if options.DefersPages && !options.KeepsCleanPages {
 		pages.populated, deferredBytes = pages.populated.subtract(omittable), omittable.countBytes()
 	}
 	snapshot := &Snapshot{
@@ -240,7 +238,9 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 	}
 	if options.OmitsPages && options.Live {
 		tracked := t.policy.listChunks(func(c chunk) bool { return c.mode == chunkIsTracked })
-		if options.IsPresave {
+		if options.DefersPages {
+			tracked = nil
+		} else if options.IsPresave {
 			tracked = tracked.subtract(pages.rewritten)
 		}
 		snapshot.omittable, snapshot.omitted = snapshot.omitted.intersect(tracked), snapshot.omitted.subtract(tracked)
