@@ -14,6 +14,9 @@ import (
 	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
+// batchPollInterval keeps `gang jobs` from taking a CPU from the jobs, which have idle priority.
+const batchPollInterval = 250 * time.Millisecond
+
 func (b *benchmark) newBatchCommand() *cobra.Command {
 	var jobCount, hostCount int
 	command := b.newMeasuringCommand("batch", "Start many batch jobs from one job file", func(ctx context.Context) error {
@@ -52,6 +55,7 @@ func (b *benchmark) measureBatchRate(ctx context.Context, jobCount, hostCount in
 	}
 	submitTime := time.Since(start)
 	for succeededCount := 0; err == nil && succeededCount < jobCount; {
+		time.Sleep(batchPollInterval)
 		var jobs []testcluster.Status
 		jobs, err = cluster.ListJobs(ctx)
 		succeededCount = 0
