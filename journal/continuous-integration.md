@@ -59,3 +59,13 @@ An earlier series of 40 boots "failed" 38 times, because the firmware's escape c
 | `TestOptionsAndAddressesSurvive`, in about one run of seven | The test's guest is a Go program. A new import made it collect garbage while it starts, on new threads. For their arenas glibc briefly opens a file, and it closed the socket that a restore had just put under that number. A bisection pointed at a commit that only added a file, and the runtime's poller was a wrong guess | `MALLOC_ARENA_MAX=1` in the guest |
 | `TestOutputEqualsUndisturbedRun/sockets.c`, once | By reading: a child that was forked during a restore kept a pipe's temporary writer open, so a waiting reader later got `POLLHUP` | The restore holds `ForkLock` |
 | `TestHostFailureRestartsOnlyItsJobs`, once | By reading: such a child kept the socket that had probed a free port | No probe |
+
+## Failures at load averages of 100 to 300
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestCampaign`, a restart without a fault | Another test removed its cluster's key between a sandbox's `stat` of that hidden file and its mount. Directories already allowed for that | So do files |
+| `operator/hung-disk-holds-job` | The move off the disk took 25 s, and the requested checkpoint gave up after eight refusals | A refusal during a move is no attempt |
+| `TestSignalsInterruptOnlyCallsThatWait/static` | A newly notified `munmap` was missing from the calls that the tracer restarts | Added |
+| `test-qemu-topology` | `gang up` allowed a manager 30 s, whatever the failure timeout | It allows twice that timeout |
+| `TestFilesKeepIdentitiesOffsetsAndLocks` | It reached its timeout while it was still advancing, at a load average of 300 | None |
