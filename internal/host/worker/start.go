@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -92,7 +93,12 @@ func (j *job) restoreRank(ctx context.Context, description *gangpb.Job, index in
 	m.images.setHolders(slices.DeleteFunc(holders, func(address string) bool { return slices.Contains(suspects, address) })...)
 	j.registerMember(m)
 	loadTime := time.Now()
+	var prefetch sync.WaitGroup
+	prefetchCtx, stopPrefetch := context.WithCancel(ctx)
+	prefetch.Go(func() { image.PrefetchNodes(prefetchCtx) })
 	err = m.loadImage(ctx, image, reader, true)
+	stopPrefetch()
+	prefetch.Wait()
 	times := &gangpb.PrepareTimes{
 		Setup: durationpb.New(loadTime.Sub(startTime)), Load: durationpb.New(time.Since(loadTime)),
 		ImageBytes: image.GetSizeBytes(), KeptBytes: reader.keptBytes.Load(),
