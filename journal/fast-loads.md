@@ -58,3 +58,18 @@ A rank of 1 GiB with 40% dirty, on four CPUs of a machine with a load average of
 | Direct reads | 5,458, 1,773, 2,084; 3,247, 908, 1,143 | 2,706, 1,178, 1,112 |
 | Staging and temporary memory | 776, 1,772, 2,090; 800, 689, 760 | 1,255, 1,593, 1,385 |
 | The faster hash | 1,900, 1,377, 618; 1,153, 688, 638 | 1,802, 1,190, 838 |
+
+## Nodes ahead of the load
+
+In samples of a download's 16 readers, 40% waited for a node, because each read of 512 KiB fetched and stored its own. One more reader now walks the tree in batches of 64. On the loaded machine
+that gained nothing: 3.2, 2.7, 3.7 s against 3.0, 2.0, 3.2 for 1 GiB. On one with 32 idle CPUs, a recovery of 2 GiB took 2.38, 2.61, 2.38 s against 2.54, 2.90, 2.81. The runs with the walk had
+only that case, and so a younger image, which may explain a part of the gain.
+
+## What is missed
+
+[The figures](../docs/performance.md#recovery) are 0.38 to 0.62 s for each GiB of a survivor on four CPUs, against a target of 0.2. A third of that keeps the pages and reaps the VM, and the load does not overlap it, because
+the slot holds one VM. By the rooflines, the three copies, the hash and the cleared page take about 0.4 CPU s for a GiB, or 0.1 s on four CPUs. In a profile on the loaded machine, 44% of the samples cleared new huge pages,
+mostly in the hypervisor's faults, and 7% hashed with the old code. The idle machine was not profiled. Reaching the target needs the process itself, and so a sandbox, mount and listener that outlive an incarnation.
+
+A resume from the disk did not get faster: it is near the disk's 0.45 s for a GiB, plus the start. A spare that has fetched the image still loads it only after the eviction.
+A third of a download's readers waited for the lock around the write to the page cache; writing behind the load was not tried.
