@@ -140,3 +140,6 @@ is growth instead: half of the unsaved bytes must have made the volume larger, s
 syncing each file.
 
 Sending files to the client before the job has ended was not built. It would put uncommitted data into the user's directory, and `--publish` does it for committed data. So an output-heavy model cannot reach 1.03 times `mpirun`, which leaves its output unsynced in the page cache.
+
+With all these changes, the gyre's whole command took 14.6, 16.0 and 15.3 s, against 22.3, 20.2 and 21.7 before and 12.0, 10.3 and 14.3 under `mpirun`. ROMS and LAMMPS, on which nothing was tuned, were within the drift of `mpirun`
+([the runs](../docs/performance.md#ocean-models)). No run lasted a minute, and none had an idle machine.
