@@ -48,3 +48,15 @@ The last two variants were not kept.
 
 Beside `mixed`, the rate for computation averaged 474 MiB/s on the link of 285, against 293 for one rate, and the probes' ninth decile 1.6 ms against 0.8. A sender that is short of CPU time builds only brief queues,
 which four probes in a row seldom see. Whether that costs the job anything is open. Nothing here ran on separate machines.
+
+The product, with its deadlines, then alternated three times with b55ae3e on four CPUs of a machine with a load of 100:
+
+    night --shape local --ranks 2 --hosts 2 --spares 0 --rank-mib 400 --shared-link none --link 1gbit --interval 60s --workload bandwidth --steps 140 --runs idle
+
+| The job's first save | b55ae3e | Now |
+|---|---|---|
+| Duration, s | Unfinished when the job ended, after 13.5, 13.2, 12.4 | 7.8, 7.4, 9.6 |
+| MiB/s, of about 73 that the ranks leave | Below 34 | 53, 56, 43 |
+| Job time lost, with the pause of 0.2 s | 1.02, 0.57, 0.36 so far | 1.06, 0.76, 0.83 |
+
+So the save has 59 to 77% of the spare rate, but **is not free**: beyond the pause, the job loses 7 to 11% of its duration. The simulation gave 2%; the difference is unexplained.
