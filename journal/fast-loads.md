@@ -50,6 +50,7 @@ A disk with the usual 128 KiB of read-ahead was not tried.
 ## Each change alone
 
 A rank of 1 GiB with 40% dirty, on four CPUs of a machine with a load average of 60, in three alternating runs; ms. The drift exceeds the last gain.
+The benchmark had been piped into `head`, which killed it before its clean-up, so idle clusters of earlier runs shared those CPUs. That also holds for the other figures from the loaded machine.
 
 | After adding | `gang restart`, twice in a run | `gang resume` |
 |---|---|---|
