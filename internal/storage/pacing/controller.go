@@ -27,7 +27,6 @@ type controller struct {
 	rate, maxRate float64
 	// growthSeconds is how long the rate has grown since the last congestion.
 	growthSeconds float64
-	recoveryRate  float64
 }
 
 func newController(maxRate float64) controller {
@@ -39,17 +38,11 @@ func newController(maxRate float64) controller {
 func (c *controller) increase(period time.Duration) {
 	c.growthSeconds += period.Seconds()
 	growth := min(baseGrowth*math.Sqrt(referenceRate/c.rate)*(1+math.Pow(c.growthSeconds, 4)), maxGrowth)
-	if knob("R") && c.rate < c.recoveryRate {
-		growth = max(growth, 4)
-	}
 	c.rate = min(c.rate*(1+growth*period.Seconds()), c.maxRate)
 }
 
 // decrease is for a probe that found excess delay beyond the target.
 func (c *controller) decrease(excess time.Duration) {
-	if c.growthSeconds > 0 {
-		c.recoveryRate = 0.9 * c.rate
-	}
 	c.growthSeconds = 0
 	c.rate = min(max(c.rate*(1-min(minDecrease+float64(excess)/float64(drainTime), maxDecrease)), minRate), c.maxRate)
 }

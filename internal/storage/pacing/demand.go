@@ -58,7 +58,7 @@ type Transfer struct {
 func NewTransfer(demand Demand) *Transfer {
 	now := time.Now()
 	t := &Transfer{demand: demand, startTime: now, admissionTime: now}
-	if !demand.Deadline.IsZero() && !knob("N") {
+	if !demand.Deadline.IsZero() {
 		t.dueTime = now.Add(time.Duration(deadlineShare*float64(demand.Deadline.Sub(now))) - commitTime)
 	}
 	return t

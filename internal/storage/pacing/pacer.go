@@ -31,8 +31,6 @@ const (
 	maxFloorRate = 16 << 30
 )
 
-var blockTime time.Time
-
 // Config configures a Pacer.
 type Config struct {
 	// Dial connects to the listener that another host's Pacer serves.
@@ -149,11 +147,6 @@ func (p *Pacer) grantChunksLocked(now time.Time) time.Duration {
 		f := p.selectFrameLocked(now, rate)
 		switch {
 		case f == nil:
-			if blockTime == now {
-				p.traceState(now, 2)
-			} else {
-				p.traceState(now, 3)
-			}
 			return pollInterval
 		case f.transfer.GetClass() == Urgent:
 			p.preemptionEnd = now.Add(preemptionTime)
@@ -161,7 +154,6 @@ func (p *Pacer) grantChunksLocked(now time.Time) time.Duration {
 			p.grantLocked(now, f, grant{byteCount: f.remainingBytes})
 		case now.Before(p.sendTime):
 			p.limitTime = now
-			p.traceState(now, 1)
 			return min(p.sendTime.Sub(now), pollInterval)
 		default:
 			byteCount := max(int(rate*chunkTime.Seconds()), minChunkBytes)
@@ -176,7 +168,6 @@ func (p *Pacer) grantChunksLocked(now time.Time) time.Duration {
 			p.grantLocked(now, f, grant{byteCount, uint64(socketRateFactor * rate)})
 		}
 	}
-	p.traceState(now, 0)
 	return 0
 }
 
@@ -188,7 +179,6 @@ func (p *Pacer) grantLocked(now time.Time, f *Frame, granted grant) {
 	p.removeLocked(f)
 	f.grantTime, f.grantedBytes = now, granted.byteCount
 	f.path.grantedBytes += granted.byteCount
-	trace.bytes += granted.byteCount
 	f.grants <- granted
 }
 
@@ -196,9 +186,6 @@ func (p *Pacer) grantLocked(now time.Time, f *Frame, granted grant) {
 func (p *Pacer) selectRateLocked(now time.Time) float64 {
 	var transfers []*Transfer
 	var floor float64
-	if fixedRate > 0 {
-		p.getControllerLocked().rate = fixedRate * mebibyte
-	}
 	for _, f := range p.waiting {
 		if !f.transfer.dueTime.IsZero() && !slices.Contains(transfers, f.transfer) {
 			rate := f.transfer.computeFloorRate(now)
@@ -241,10 +228,7 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 		if busyBytes[f.path] < windowBytes {
 			selected = f
 		} else {
-			blockTime = now
-			if !knob("W") || busyBytes[f.path]-f.path.grantedBytes >= windowBytes/2 {
-				p.windowTime = now
-			}
+			p.windowTime = now
 		}
 	}
 	return selected
@@ -263,7 +247,7 @@ func (p *Pacer) mustYieldLocked(now time.Time, f *Frame) bool {
 
 // avoidsBurstsLocked reports whether f waits while a rank exchanges a series of messages, each of which it would delay.
 func (p *Pacer) avoidsBurstsLocked(now time.Time, f *Frame) bool {
-	return !knob("O") && !knob("B") && p.phase.burstFreeShare >= minBurstFreeShare && f.transfer.mayWaitForRanks(now)
+	return p.phase.burstFreeShare >= minBurstFreeShare && f.transfer.mayWaitForRanks(now)
 }
 
 // keepsToPhasesLocked reports whether f is sent only while the ranks compute. That costs rate, of which
@@ -273,7 +257,7 @@ func (p *Pacer) keepsToPhasesLocked(now time.Time, f *Frame) bool {
 	if f.path.filter.isNoisy() {
 		minShare = minNoisyComputingShare
 	}
-	return !knob("P") && p.phase.computingShare >= minShare && f.transfer.mayWaitForRanks(now)
+	return p.phase.computingShare >= minShare && f.transfer.mayWaitForRanks(now)
 }
 
 // compareFrames returns a negative number if a precedes b.

@@ -141,7 +141,6 @@ func (p *Pacer) applyProbe(target *path, now time.Time, during activity, result 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	target.filter.addRoundTrip(now, result.roundTrip)
-	trace.trips = append(trace.trips, result.roundTrip)
 	if result.isPreempted {
 		target.preemptionEnd = now.Add(preemptionTime + result.roundTrip)
 	}
@@ -155,10 +154,6 @@ func (p *Pacer) applyProbe(target *path, now time.Time, during activity, result 
 			excess = 0 // Most of it is a stall of the path, and the window already bounds the queue.
 		}
 		controller.decrease(excess)
-		trace.decreases++
-		if knob("D") {
-			target.filter.recent[during] = []time.Duration{0}
-		}
 	} else if p.limitTime.After(p.increaseTime) && p.windowTime.Before(p.increaseTime) {
 		controller.increase(min(now.Sub(p.increaseTime), maxIncreasePeriod))
 	}

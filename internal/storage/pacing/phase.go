@@ -114,10 +114,8 @@ func (d *phaseDetector) readPhase(now time.Time) phase {
 		current.isCommunicating = job.isCommunicating(now) || current.isCommunicating
 		hasLongPhases := max(job.getExpectedLength(), now.Sub(job.phaseStart)) >= longPhaseLength
 		current.isBurst = current.isBurst || hasLongPhases && now.Before(job.burstEnd)
-		if current.isCommunicating || job.phaseStart.Equal(now) && !knob("O") || !hasLongPhases {
-			if !knob("O") {
-				current.activity = inMPI
-			}
+		if current.isCommunicating || job.phaseStart.Equal(now) || !hasLongPhases {
+			current.activity = inMPI
 		}
 	}
 	weight := -math.Expm1(-min(now.Sub(d.phase.time), stallTimeout).Seconds() / sharePeriod.Seconds())
