@@ -44,7 +44,7 @@ no deadlines, so most runs held their job, and **their losses say nothing about 
 
 **The target is missed at 10 Gbit/s, and no controller changes that.** The agent is short of CPU time: it made a third of its probes, and two thirds of the time its window was full, presumably of chunks that waited for a CPU.
 At the target's 2.7 CPU s per GiB, 70% of that link in both directions needs 2.2 CPUs; see [save-cost.md](save-cost.md). Letting the rate grow in that state took it to 9,000 MiB/s, with no gain.
-The last two variants were not kept.
+The last two variants were not kept; commit d930d3fe has their code.
 
 Beside `mixed`, the rate for computation averaged 474 MiB/s on the link of 285, against 293 for one rate, and the probes' ninth decile 1.6 ms against 0.8. A sender that is short of CPU time builds only brief queues,
 which four probes in a row seldom see. Whether that costs the job anything is open. Nothing here ran on separate machines.
