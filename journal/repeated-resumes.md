@@ -43,3 +43,15 @@ If a crash interrupts the write of a tail, and the resumed job appends other byt
 
 The leader has a host delete them when it removes the job, by `gang remove` or by expiry. The request is not stored, since the job's record is gone, so a change of the leader in that moment leaves them.
 Hosts that delete their copy of the record could do it instead, but the copy is sealed.
+
+## A directory that the host renames before a resume
+
+A job changed `active/counter` and failed, its output was written, and the host renamed `active`. The resume looked for the original at the old path, and took its absence for
+someone's removal. The job then followed the directory, where a whiteout hid its own output: `counter` was missing, and its next version replaced the file without a conflict.
+
+The resume now compares the identity of each known directory that has an input to restore, and fails with both paths if a search finds it elsewhere. Restoring from the new path was not built:
+the originals' names and the undone changes are keyed by the old one, and a second resume would need both. A directory that the checkpoint does not know has no identity, and counts as removed.
+The failed resume writes the output once more, at the old path, so the user must replace that copy.
+
+If the job has itself followed the rename after its checkpoint, the undone changes have the new path and the checkpoint the old one. The resumed job then fails as if it had changed
+files under both: `directory/resume-fails-after-followed-rename`.

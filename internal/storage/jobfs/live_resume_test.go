@@ -2,6 +2,7 @@ package jobfs
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -222,4 +223,33 @@ func TestAppendUndoesTheModeOfARestoredInput(t *testing.T) {
 	}
 	j.runAndWriteOutput(t, "echo more >>log", true)
 	ExpectTree(t, base, map[string]string{"log": `644 "old\nmore\n"`})
+}
+
+func TestResumeInARenamedDirectoryFailsByNameUntilItIsRenamedBack(t *testing.T) {
+	for _, earlierScript := range []string{"echo started >runs/active/status", "cat runs/active/counter"} {
+		for _, renamed := range []string{"runs/active", "runs"} {
+			t.Run(earlierScript+" "+renamed, func(t *testing.T) {
+				base := CreateFiles(t.TempDir(), map[string]string{"runs/active/counter": "41"})
+				j := StartLiveJob(t, base)
+				mount := j.Mount(0, 0)
+				mount.RunScript(t, earlierScript)
+				j.Checkpoint(mount)
+				image, resume := j.Image, j.saveResumePoint()
+				mount.RunScript(t, "echo 42 >runs/active/counter")
+				j.Checkpoint(mount)
+				j.WriteLiveOutput(false)
+				RunOnHost(base, "mv "+renamed+" done")
+				_, err := NewServer(t.Context(), ServerConfig{
+					Image: image, ScratchDirectory: j.directory, ReadLaterOutput: func(read func(sparse.Reader) error) error { return read(j.Image) },
+					Base: livebase.NewReader(livebase.Config{UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), ListGroups: func() []uint32 { return nil }}),
+				})
+				if !errors.Is(err, ErrBaseChanged) || !strings.Contains(err.Error(), base+"/done") {
+					t.Fatalf("error %v, expected ErrBaseChanged with the new path", err)
+				}
+				RunOnHost(base, "mv done "+renamed)
+				resume()
+				ExpectEqual(t, "the counter", j.Mount(0, 0).RunScript(t, "cat runs/active/counter"), "41")
+			})
+		}
+	}
 }

@@ -72,6 +72,9 @@ func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, input
 	for _, input := range s.tree.baseInputs {
 		importTimes[string(input.Path)] = input.FirstChangeTime
 	}
+	if err := s.checkRestoredDirectories(ctx, importTimes); err != nil {
+		return err
+	}
 	for _, change := range s.tree.undoneChanges {
 		jobPath := string(change.Path)
 		parent, name := s.tree.FindDirectory(path.Dir(jobPath)), path.Base(jobPath)
@@ -94,6 +97,48 @@ func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, input
 		}
 	}
 	return nil
+}
+
+// checkRestoredDirectories fails if the host has renamed a known directory with an input to restore, which would otherwise count as removed.
+func (s *Server) checkRestoredDirectories(ctx context.Context, importTimes map[string]int64) error {
+	var tops []string
+	for _, top := range s.tree.listBaseTops() {
+		tops = append(tops, top.Base.getPath())
+	}
+	isChecked := map[string]bool{".": true}
+	for _, change := range s.tree.undoneChanges {
+		if change.Input.GetFirstChangeTime() <= importTimes[string(change.Path)] {
+			continue
+		}
+		for jobPath := string(change.Path); !isChecked[jobPath]; jobPath = path.Dir(jobPath) {
+			isChecked[jobPath] = true
+			node := s.tree.FindDirectory(jobPath)
+			if node == nil || node.Base == nil || node.Base.reference.BirthTime == 0 || node.getParent().Base == nil {
+				continue
+			}
+			truePath := node.Base.getPath()
+			if newPath := s.findNewPath(ctx, node, tops); newPath != "" {
+				return fmt.Errorf("%w: %s, which the job's earlier run has changed, was renamed to %s; rename it back, in place of any copy of the output there, and resume the job", ErrBaseChanged, truePath, newPath)
+			}
+		}
+	}
+	return nil
+}
+
+// findNewPath returns the path below tops to which the host has renamed directory, or an empty string. Errors are left to the restoration of its files.
+func (s *Server) findNewPath(ctx context.Context, directory *Inode, tops []string) string {
+	isAt := func(truePath string) bool {
+		statuses, err := s.config.Base.Stat(ctx, truePath)
+		return err == nil && directory.isSameDirectory(statuses[0])
+	}
+	if isAt(directory.Base.getPath()) {
+		return ""
+	}
+	search := livebase.Search{TruePath: directory.Base.getPath(), Inode: directory.Base.reference.Inode, LinkCount: 1, IsDirectory: true}
+	if truePaths, _ := s.config.Base.FindPaths(ctx, search, tops); len(truePaths) > 0 && isAt(truePaths[0]) {
+		return truePaths[0]
+	}
+	return ""
 }
 
 // restoreBaseInput imports the input of change into parent, which has the whiteout for its outputs. A version that someone else has put there stays live.
