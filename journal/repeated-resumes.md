@@ -55,3 +55,4 @@ The failed resume writes the output once more, at the old path, so the user must
 
 If the job has itself followed the rename after its checkpoint, the undone changes have the new path and the checkpoint the old one. The resumed job then fails as if it had changed
 files under both: `directory/resume-fails-after-followed-rename`.
+If the host reverses that rename, nothing hides the output at the old path: `directory/reversed-rename-shows-later-output`. Both need the undone changes keyed by the directory's identity, which was not built.
