@@ -19,10 +19,10 @@ All figures are single runs on 32 AMD EPYC CPUs of a shared server, whose quiet 
 | Option | Loss for one move | State |
 |---|---|---|
 | Pre-copy through the stores | 10.8 s after it has begun, or the whole episode beside a save | Kept for weak noise, where it costs little |
-| Pre-copy in the order of writes | Hides one sweep, which is 0.15 to 0.75 s here | Not built |
-| Pre-copy from memory to memory | 2.9 GB at 0.4 CPU: 70% of 13 s or more, estimated from the blackout's CPU time | Not built. It should pay for losses of 10 to 30% |
+| Pre-copy in the order of writes | Hides one sweep, which is 0.15 to 0.75 s here | [Built later](ordered-precopy.md), for weak noise |
+| Pre-copy from memory to memory | 2.9 GB at 0.4 CPU: 70% of 13 s or more, estimated from the blackout's CPU time | [Built later](ordered-precopy.md). It should pay for losses of 10 to 30% |
 | **All memory in the blackout** (*direct*) | 8.8 s after it has begun, of which 7.6 s are the blackout; 10.1 s in all | Chosen from a loss of 1/3 on |
-| Stable memory from the checkpoint's second copy | The source would send 40%: about 3 s, beside 2.5 s or more for the rest | Not built. It is the next step |
+| Stable memory from the checkpoint's second copy | The source would send 40%: about 3 s, beside 2.5 s or more for the rest | [Built later](ordered-precopy.md#the-feed) |
 | Real-time priority for the ranks or the agent | None | Rejected: the load stands for CPU time that no priority recovers |
 
 A pre-copy of `S` bytes saves `S/r` of the blackout, and lets a loss `L` go on for `k S/r`. So the direct move wins if `k L > 1`. `k` was 2.8 without a save and above 8 beside one, and is set to 3.
