@@ -23,6 +23,9 @@ each with a connection for data, probes and pings. No checkpoint committed in 30
 A host now sends a job's images to at most ten others, and the same run committed 12. Hosts with up to ten ranks of a job are unchanged.
 The cost is balance: a host can get one group more than its share, which is a tenth of a host's images.
 
+With 16,384 ranks on 150 hosts and 4 CPUs, no checkpoint committed in 240 s: each host opened a connection and sent pings for all 128 images at once, and the handshakes outlasted the timeouts.
+A host now saves 24 images of a job at a time. On 140 hosts, with a change of leader in place of a rack's crash, one cut was aborted and the next two committed, in about 40 s each. A rack's crash at that size did not finish in the time that I gave it.
+
 ## Commands
 
 `Prepare` had every image, and `Save` every replica and address, for each host: 2.3 MB times 1,820 hosts of nine ranks. The driver now sends each host its own, and compresses the

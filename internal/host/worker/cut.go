@@ -157,9 +157,13 @@ type saver struct {
 	replicaTimeout time.Duration
 }
 
+// maxConcurrentImageCount bounds the images of one job that a host saves at once. Each has its own connections and pings.
+const maxConcurrentImageCount = 24
+
 func (j *job) newSaver(current *operation, plan *gangpb.CheckpointPlan, replicaTimeout time.Duration, result *workerpb.Result) *saver {
 	s := &saver{job: j, current: current, plan: plan, replicaTimeout: replicaTimeout, result: result}
 	s.tasks, s.ctx = errgroup.WithContext(current.ctx)
+	s.tasks.SetLimit(maxConcurrentImageCount)
 	return s
 }
 
