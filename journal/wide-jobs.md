@@ -56,3 +56,14 @@ records that needed nothing. 81 commits took 2.4 s in place of 4.0, in one run e
 there, and skipping the second placement at admission did not change that measurably. On 1,200 real agents the leader met its targets; docs/performance.md has the figures.
 
 The modelled hosts are the limit on one machine. Their stores open a TLS connection for each image that is sent at the same time, rewrite all pins for each new one, and measure each image's files every second.
+
+## Soak
+
+`scale --hosts 60 --rack-size 20 --slots 64 --jobs 2 --ranks 256 --wide-ranks 2048 --interval 15s --phases soak --soak 33m` ran on two shared CPUs, with a restart in each interval. An hour, and the full size, were not run.
+
+| Largest process, in each tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|---|---|---|---|
+| Manager, anonymous MiB | 65 | 88 | 106 | 120 | 131 | 141 | 132 | 127 | 123 |
+| A rack of 20 agents, MiB | 1,544 | 1,897 | 2,043 | 1,984 | 2,050 | 2,094 | 2,232 | 2,058 | 2,226 |
+
+Descriptors show no trend. The managers' growth is probably Raft's log, which is bounded; the run predates the compression of records. The racks may still grow slowly, and 100 MiB for each agent is not explained.
