@@ -6,6 +6,7 @@
 enum { CHUNK_WORD_COUNT = 1 << 18, CHUNK_COUNT = 530, CHANGING_CHUNK_COUNT = 200, STEP_CHUNK_COUNT = 4 };
 
 int main(void) {
+  wait_for_gate("allocate");
   const size_t word_count = (size_t)CHUNK_COUNT * CHUNK_WORD_COUNT;
   uint64_t *words = malloc(word_count * sizeof *words), write_counts[CHUNK_COUNT] = {0};
   REQUIRE(words);
