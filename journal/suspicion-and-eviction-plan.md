@@ -31,7 +31,7 @@ In `host_states.go`:
 1. `liveness.Timeouts` gets `Eviction`, equal to `Failure`. Add the rows above. Trace digests must stay equal.
 2. `coordinator/liveness.go` reports silent hosts and broken links in `JobProgress`, aborts the open cut or migration, freezes the survivors and resumes them. `links.go` decides the restart.
    Without a leader the job stays frozen, as it could not restart anyway. A switchover in doubt still restarts.
-3. `vnet/probe.go`, `rank/group.go` and `worker/peer.go` only report. Rank streams get `TCP_RTO_MAX_MS`: a tolerated partition of 15 s stalled for 28 s. `jobfs/client_connection.go` resumes a session instead of `fail`.
+3. `vnet/probe.go`, `rank/group.go` and `worker/peer.go` only report. Rank streams get `TCP_RTO_MAX_MS`: a tolerated partition of 15 s stalled for 28 s. `jobfs/fsclient/connection.go` resumes a session instead of `fail`.
 4. Raise `Eviction`. Show the state in `views.go`, the metrics and the alerts.
 5. Standby: `chargeJob` counts spare slots like a migration's destinations, and `worker.Host.Assign` loads images there without a network secret. Promotion requires that its checkpoint is still the newest.
 6. Quarantine, first for flapping hosts, which needs no new probe.

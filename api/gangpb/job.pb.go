@@ -276,7 +276,7 @@ type JobSpec struct {
 	TimeLimit *durationpb.Duration `protobuf:"bytes,13,opt,name=time_limit,json=timeLimit" json:"time_limit,omitempty"`
 	// The submitting client supplies the standard input of rank 0. Otherwise it is empty.
 	ForwardStdin bool `protobuf:"varint,14,opt,name=forward_stdin,json=forwardStdin" json:"forward_stdin,omitempty"`
-	// Batch jobs only: the host to run on. Empty selects the least loaded host.
+	// Batch jobs only: the host to run on. Empty leaves the choice to the scheduler.
 	Host string `protobuf:"bytes,15,opt,name=host" json:"host,omitempty"`
 	// Directory on the submitting machine that receives the job's changes.
 	OutputDirectory string `protobuf:"bytes,16,opt,name=output_directory,json=outputDirectory" json:"output_directory,omitempty"`

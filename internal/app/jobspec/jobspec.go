@@ -91,7 +91,7 @@ func (s Submitter) BuildMPISpec(job *config.Job) (*gangpb.JobSpec, error) {
 	return spec, nil
 }
 
-// BuildBatchSpec is BuildMPISpec for a batch job. An empty host selects the least loaded one.
+// BuildBatchSpec is BuildMPISpec for a batch job. An empty host leaves the choice to the scheduler.
 func (s Submitter) BuildBatchSpec(job *config.Job, host string) (*gangpb.JobSpec, error) {
 	spec := &gangpb.JobSpec{Kind: gangpb.JobKind_JOB_KIND_BATCH, Host: host, Requeues: job.Requeues}
 	spec.BatchCpuCount, spec.BatchMemoryBytes = uint32(job.BatchCPUCount), uint64(job.BatchMemory)

@@ -2,7 +2,7 @@
 // share, and that is part of every checkpoint.
 //
 // One Server per job owns the tree, the locks and each file's extent map. Each host has one Client, with
-// one FUSE Mount per rank, and one Volume. A range of a file is in an object of some host's volume, in a
+// one FUSE Mount per VM, and one Volume. A range of a file is in an object of some host's volume, in a
 // shared input, or else in the file's slot in the server's image. ImportInput creates the first image from
 // the user's directory; MergeVolumes and ExportChanges bring the job's changes back. Package transfer is
 // the user's end of both. This package has the server and the tree, package fsclient the Client and the Mount, package
