@@ -61,9 +61,10 @@ The modelled hosts are the limit on one machine. Their stores open a TLS connect
 
 `scale --hosts 60 --rack-size 20 --slots 64 --jobs 2 --ranks 256 --wide-ranks 2048 --interval 15s --phases soak --soak 33m` ran on two shared CPUs, with a restart in each interval. An hour, and the full size, were not run.
 
-| Largest process, in each tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
-|---|---|---|---|---|---|---|---|---|---|
-| Manager, anonymous MiB | 65 | 88 | 106 | 120 | 131 | 141 | 132 | 127 | 123 |
-| A rack of 20 agents, MiB | 1,544 | 1,897 | 2,043 | 1,984 | 2,050 | 2,094 | 2,232 | 2,058 | 2,226 |
+| Largest process, in each tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Manager, anonymous MiB | 65 | 88 | 106 | 120 | 131 | 141 | 132 | 127 | 123 | 123 |
+| A rack of 20 agents, MiB | 1,544 | 1,897 | 2,043 | 1,984 | 2,050 | 2,094 | 2,232 | 2,058 | 2,226 | 1,999 |
 
-Descriptors show no trend. The managers' growth is probably Raft's log, which is bounded; the run predates the compression of records. The racks may still grow slowly, and 100 MiB for each agent is not explained.
+Descriptors show no trend. The managers' growth is probably Raft's log, which is bounded; the run predates the compression of records. 100 MiB for each agent is not explained.
+There were 113 restarts for 111 requests, 110 holds and 35 aborted cuts. Other runs saturated those CPUs for part of the time; I did not trace them.
