@@ -52,7 +52,7 @@ func (a *application) newAgentCommand() *cobra.Command {
 		Use:   "agent",
 		Short: "Run a host's agent",
 		Long: "Run a host's agent in the foreground, as root. Its VMs die with it. On SIGTERM it first has its\n" +
-			"MPI jobs moved or saved; SIGINT stops it at once.\n\n" +
+			"jobs moved or saved; SIGINT stops it at once.\n\n" +
 			"At its first start it exchanges a token from `gang token` for its own credentials.",
 		Example: "  gang agent --managers 10.0.0.1:7400 --join-token-file token\n  gang agent --config /etc/gang/agent.yaml",
 	}
@@ -73,7 +73,7 @@ func (a *application) newAgentCommand() *cobra.Command {
 	addNeighborCgroupsFlag(flags, &agent.NeighborCgroups)
 	addHealthCheckFlags(flags, &agent.HealthCheck, &agent.HealthCheckInterval)
 	agent.StopTimeout = config.Duration(daemon.DefaultStopTimeout)
-	flags.Var(&agent.StopTimeout, "stop-timeout", "longest time for which SIGTERM waits until the host's MPI jobs are moved or saved")
+	flags.Var(&agent.StopTimeout, "stop-timeout", "longest time for which SIGTERM waits until the host's jobs are moved or saved")
 	flags.BoolVar(&agent.CleanUp, "clean-up", false, "remove the zones of an agent that has died, and exit")
 	return a.completeDaemonCommand(command, &agent.Process, func(ctx context.Context, configPath string) error {
 		secretPaths := append(agent.HiddenPaths, configPath, agent.JoinTokenFile)
