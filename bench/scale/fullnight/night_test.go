@@ -46,6 +46,20 @@ func TestMitigationReducesTheLossToNoise(t *testing.T) {
 	}
 }
 
+func TestDetectionTimeRaisesTheLossToFailures(t *testing.T) {
+	sumLoss := func(c costs) (seconds float64) {
+		for _, j := range runShortNight(t, true, c).jobs {
+			seconds += j.lostSeconds[lossRestart] + j.lostSeconds[lossFault]
+		}
+		return seconds
+	}
+	raised := defaultCosts
+	raised.detectionTime += 2 * time.Minute
+	if before, after := sumLoss(defaultCosts), sumLoss(raised); after <= before {
+		t.Errorf("the loss went from %.2f s to %.2f s with detectionTime %v, expected an increase", before, after, raised.detectionTime)
+	}
+}
+
 func TestEachCostRaisesItsOwnLoss(t *testing.T) {
 	sumLoss := func(c costs, cause lossCause) float64 {
 		n := runShortNight(t, true, c)

@@ -227,6 +227,16 @@ func TestRestoredLeaderIgnoresTheRecordOfARemovedJob(t *testing.T) {
 }
 
 func TestCommitsOfAnUndoneRestoreLoseToLaterOnes(t *testing.T) {
+	checkOrderOfCommits(t, func(record *statepb.JobRecord, now time.Time) { record.DecisionVersion = uint64(now.UnixNano()) })
+}
+
+func TestRecordWithoutDecisionVersionIsOrderedByItsCommitTime(t *testing.T) {
+	checkOrderOfCommits(t, func(record *statepb.JobRecord, now time.Time) {
+		record.DecisionVersion, record.Job.Checkpoint.CommitTime = 0, timestamppb.New(now)
+	})
+}
+
+func checkOrderOfCommits(t *testing.T, setCommitTime func(*statepb.JobRecord, time.Time)) {
 	for _, isUndone := range []bool{false, true} {
 		for _, order := range [][]string{{"original", "restored"}, {"restored", "original"}} {
 			h := newHarness(t, 3)
@@ -240,7 +250,7 @@ func TestCommitsOfAnUndoneRestoreLoseToLaterOnes(t *testing.T) {
 			h.check(h.reportStarted(h.getJob(job.GetId())))
 			resumed := h.commit(h.getJob(job.GetId()))
 			if h.advance(time.Second); isUndone {
-				original.DecisionVersion = uint64(h.now.UnixNano())
+				setCommitTime(original, h.now)
 			} else {
 				expected = resumed
 			}

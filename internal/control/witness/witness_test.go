@@ -92,6 +92,19 @@ func TestHostKeepsHighestRevisionAcrossRestart(t *testing.T) {
 	}
 }
 
+func TestRemovalOfAllAwaitedHostsEndsTheWaitWithoutAReport(t *testing.T) {
+	path, upHosts := filepath.Join(t.TempDir(), "witness"), []string{"host-1", "host-2"}
+	check(t, openManager(t, path).Advance("x", 10, 3))
+	manager := openManager(t, path)
+	check(t, manager.AwaitHosts(upHosts))
+	if manager.ObserveHost("host-3", newRevisions("x", 5)); !manager.AwaitsHosts() {
+		t.Fatalf("host-3 ended the wait, expected it to need %v", upHosts)
+	}
+	if check(t, manager.ForgetHosts(upHosts)); manager.AwaitsHosts() {
+		t.Errorf("the wait continues after the removal of %v, expected its end", upHosts)
+	}
+}
+
 func TestOnlyAMajorityOfTheHostsThatWereUpEndsTheWait(t *testing.T) {
 	for name, endWait := range map[string]func(*Manager){
 		"report":  func(manager *Manager) { manager.ObserveHost("host-2", newRevisions("x", 10)) },

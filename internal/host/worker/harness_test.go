@@ -40,6 +40,8 @@ type rankState struct {
 	isDisconnected                bool
 	resumeCount, discardCount     int
 	signalCount                   int
+	lastSignal                    syscall.Signal
+	isKilled                      bool
 	// failsNextFreeze makes one Freeze fail. blocksCapture makes BeginCapture wait for its context.
 	failsNextFreeze, blocksCapture, isCapturing bool
 	// nextWriteGate, if not nil, delays the WriteTo of the next snapshot until it is closed.
@@ -128,13 +130,20 @@ func (r *fakeRank) Presave(ctx context.Context, writer sparse.Writer) (worker.Sn
 func (r *fakeRank) CountChangedBytes() uint64              { return 0 }
 func (r *fakeRank) Close()                                 { r.update(func(s *rankState) { s.isClosed = true }) }
 func (r *fakeRank) ForkBase()                              {}
-func (r *fakeRank) Stop(context.Context) error             { return nil }
 func (r *fakeRank) Disconnect()                            { r.update(func(s *rankState) { s.isDisconnected = true }) }
 func (r *fakeRank) ListPIDs() map[uint32]int32             { return nil }
 func (r *fakeRank) IsRunning() bool                        { return true }
 func (r *fakeRank) GetExit() *workerpb.RankExit            { return nil }
 func (r *fakeRank) ListSamples() []*stragglerpb.RankSample { return nil }
-func (r *fakeRank) Signal(syscall.Signal)                  { r.update(func(s *rankState) { s.signalCount++ }) }
+
+func (r *fakeRank) Signal(signal syscall.Signal) {
+	r.update(func(s *rankState) { s.signalCount, s.lastSignal = s.signalCount+1, signal })
+}
+
+func (r *fakeRank) Stop(context.Context) error {
+	r.update(func(s *rankState) { s.isKilled = true })
+	return nil
+}
 
 type fakeSnapshot struct {
 	rank      *fakeRank
@@ -193,9 +202,9 @@ func (g *fakeGroup) Close()                                 {}
 type testHost struct {
 	*worker.Host
 	*fakeGroup
-	name  string
-	store *store.Store
-	disk  *testDisk
+	name, scratchDirectory string
+	store                  *store.Store
+	disk                   *testDisk
 }
 
 // testDisk is the file system of a store.
@@ -250,9 +259,9 @@ func (h *harness) startHost(name string) *testHost {
 	// Serve returns an error when the store closes.
 	go func() { _ = blocks.Serve(listener) }()
 	h.job.Addresses[name] = &gangpb.HostAddress{Control: listener.Addr().String()}
-	group := &fakeGroup{ranks: map[int]*fakeRank{}}
+	group, scratchDirectory := &fakeGroup{ranks: map[int]*fakeRank{}}, h.t.TempDir()
 	host := worker.NewHost(worker.Config{
-		Name: name, Directory: h.t.TempDir(), Store: blocks, Logger: slog.New(slog.DiscardHandler),
+		Name: name, Directory: scratchDirectory, Store: blocks, Logger: slog.New(slog.DiscardHandler),
 		OpenGroup: func(config worker.GroupConfig) (worker.Group, error) {
 			group.volume.Store(config.Volume)
 			return group, nil
@@ -264,7 +273,7 @@ func (h *harness) startHost(name string) *testHost {
 		host.Close()
 		h.check(blocks.Close())
 	})
-	return &testHost{host, group, name, blocks, disk}
+	return &testHost{host, group, name, scratchDirectory, blocks, disk}
 }
 
 func (h *harness) getIncarnation() *gangpb.JobIncarnation {

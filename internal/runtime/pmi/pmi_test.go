@@ -200,6 +200,16 @@ func TestHostFetchesEntriesInProportionToItsGets(t *testing.T) {
 				t.Errorf("the hosts fetched %d entries for %d keys in round %d, expected at most %d each", actual, getCount, round, limit)
 			}
 		}
+		if getCount == putCount {
+			backend.entryCount.Store(0)
+			runBarrier(clients...)
+			for _, c := range clients {
+				c.expect("cmd=get key=1-0", "cmd=get_result rc=0 msg=success value=1"+padding)
+			}
+			if actual := int(backend.entryCount.Load()); actual > len(servers) {
+				t.Errorf("the hosts fetched %d entries after a barrier without puts, expected at most the requested one each", actual)
+			}
+		}
 	}
 }
 
