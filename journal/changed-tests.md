@@ -102,3 +102,29 @@ Repairs of the fourth pass: the simulation runs each seed with and without the w
 and adds a lossy link, a slow link and a hung disk. Its first version ended a gray fault before the quarantine, and failed 2 of 20 runs on restarts that the quarantine caused.
 
 `clients/pipe-gets-only-saved-lines` assumed that no cut follows a printed line, which early cuts exclude. It now repeats a round until a line is rolled back, requests no checkpoint, and compares the whole output.
+
+A fifth pass (model-labelled) read the changes from d973bef to 3c757125. It ran only the repaired unit tests, and no cluster test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `internal/host/batch`: priority, OOM score, signal, exit codes, files and log in the store, a withdrawn job | Deleted with the package | As strict: `test/launch`, and `TestWithdrawnIncarnationIsKilledAndRejected`. **Lost**: the reason's "of CPU time", and the program's name with exit code 127 |
+| The same: the job ID check of `Remove`, the unsaved log's removal, scratch files, SIGKILL after the grace period, a repeated assignment | Deleted with no counterpart | **Looser**. Repaired by `joblog/archive_test.go` and `worker/job_end_test.go`, the latter with fake ranks |
+| The same: `TestWritesToTheJobDirectoryAreCountedAndThrottled` | Deleted | **Looser**: two unit tests assert the charge and the delay, but none follows a real job's write to the throttle |
+| The straggler policy, `pacing` | New cases and two struct literals | As strict: no existing assertion or limit changed |
+| `TestDirectMoveIsJudgedByTheRateOfItsBlackout` | Reports noise for up to 10 s before the freeze | The same assertion. It no longer requires a freeze at once, which the new policy forbids for a costly move |
+| `TestSurvivorsRollBackFromTheirMemory` | `kept_bytes` may reach the images less two arrays, instead of half of them | **Looser** upper bound, by the lost ranks' memory outside their arrays. Survivors now keep changed pages, so half can be reached. The lower bound and the result are the same |
+| `TestSaveLeavesOnlyNodesInThePageCacheAndPrecopyAll` | No node may leave the cache, with and without `O_DIRECT` | Stricter |
+| `TestCancellationDoesNotWait` | The same limit for `--force`; two tests of the wait | As strict for the new design |
+| `TestOnlyAHostThatWasUpEndsTheWait` | Needs a majority | Stricter, but lost the removal of all awaited hosts. Repaired |
+| `TestCommitsOfAnUndoneRestoreLoseToLaterOnes` | Sets `DecisionVersion` | **Looser**: the order of records without that field was untested. Repaired |
+| `operator/undone-restore-wins-later-restore` | host-2 is down in the original records | The same assertion. **Lost**: original managers that run the job while half of their up hosts are absent, which the design now refuses |
+| `clients/pipe-gets-only-saved-lines` | Up to nine rounds; compares with `gang logs` | As strict: it fails unless a line was rolled back, and no round hides a wrong line. The expected text now comes from the product |
+| The simulation's seeds, the fault campaign | Each seed with both waits; a further campaign | Stricter. The old seeds, faults and limits are the same |
+| Broken build "restart after a short pause" (58c466c6) | Also skips the outage logic | As strict: the same 800 ms pause and promise, and the unmodified build must pass. The shorter timeout alone no longer reaches a running job |
+| `TestHostFetchesEachEntryOnce` | Bounds instead of an exact count | **Looser** by design: a sixteenth more entries. It also lost a barrier without puts; repaired, with one entry for each host |
+| `TestMigrationSurvivesRemappingDuringPrecopy` | Half of the 40 moves used a feed | **Looser**. Repaired: 40 of each kind |
+| `TestEachCostRaisesItsOwnLoss` | Raises `restartPause` instead of `detectionTime` | **Looser**. Partly repaired: `detectionTime` must raise the loss, but need not double it |
+| The split of `jobfs` | Exported names, moved files | No test name is gone, and no assertion changed. **The workload changed**: mounts of even ranks serve bursts on the caller's CPUs, so tests with only rank 0 no longer cover busy polling |
+| The agent's event queue and record copies, the leader's batch jobs, the sandbox's equal replacement | Assert the new behavior | As strict for the new design |
+| Seven other reproducers, the model tests of files, `TestVerifyCounters`, `TestWaitState`, the VM's round trips | More cases | Stricter |
+| `checkpoints/large-rank-survives-prestaging` | Allocates after the first cut; one attempt instead of three | Stricter |

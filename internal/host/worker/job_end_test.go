@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
@@ -29,5 +30,16 @@ func TestClosedJobLeavesNoScratchFiles(t *testing.T) {
 	h.a.Host.Close()
 	if entries, err := os.ReadDir(h.a.scratchDirectory); err != nil || len(entries) > 0 {
 		t.Errorf("the scratch directory has %v (error: %v), expected no entry", entries, err)
+	}
+}
+
+func TestRepeatedAssignmentDoesNotRunAJobTwice(t *testing.T) {
+	h := newHarness(t, longInterval)
+	rank := h.a.getRank(0)
+	h.runSteps(h.a, 2, &workerpb.Command{Step: &workerpb.Command_Stop{Stop: &workerpb.Stop{}}})
+	h.a.Assign([]*gangpb.JobIncarnation{h.getIncarnation()})
+	h.expectFailure(h.execute(h.a, h.addFence(1, h.newPrepare())), workerpb.Stale)
+	if actual := h.a.getRank(0); actual != rank {
+		t.Errorf("rank 0 is a new one, %+v, expected the stopped one", actual.getState())
 	}
 }
