@@ -38,3 +38,7 @@ With 64 jobs on a host, three costs were quadratic:
 | Each memory update rewrote all limits | 7.6% | Small changes are not written. The reads remain, at 6% |
 
 The profile is flat after that. A job starts three processes of the `gang` executable (the sandbox's launcher and init, and the writer of its output), whose package initialization takes 6%; the client's search for roots takes 3%, and the leader's directives 3.5%.
+
+On those four CPUs, three alternating runs of 200 jobs gave 9.3 to 21.1 a second for the third release, 7.3 to 10.3 with serial submission, and 10.5 to 12.8 with parallel submission.
+The second guess was thus that CPU time is the limit, and that a large machine would be much faster. On 32 idle cores the rate is 26.5, against the third release's 28.7, with an average of only 7 cores in use.
+Submission ends after a quarter of the time, so a serial step after it limits the rate. Which one has not been measured.
