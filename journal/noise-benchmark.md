@@ -54,10 +54,14 @@ They were fixed after two runs of `gang` at a coverage of 0.6, and use none of i
 On one machine, the manager lost its leadership twice while the hosts saved to the same disk, and moves waited up to 4 s for it. Its directory is now in memory there.
 [direct-moves.md](direct-moves.md) has the breakdowns of `gang`.
 
+## Runs that failed
+
+- A run of `cpusets` hung, and the next could not reach the same host. The suspect is a real-time thread that spun in the Go runtime for one of normal priority. That load now has its own process, and twelve later baselines ended.
+- At 1c4fea5, 2,450 steps of `noise:heavy` with seed 101 had not ended after 215 s, of which they need about 160 s when quiet. The ranks were still busy. The machine's CPUs had waited 286 s for the hypervisor's, against
+  0.2 to 18 s in most runs. The run printed no step times, so a slow machine and a slow product cannot be told apart.
+
 ## Next steps
 
-1. Run whole blocks of six episodes, which take 7 minutes at the heavy level. A run of 70 s meets one to three episodes, so its seed decides its goodput.
-2. Confirm the other five coverages, and record `cpusets`.
-3. Analytics gets a quarter to a third of what it gets beside plain MPI, because the commodity zone has 2 of 8 CPUs even on a host without ranks. Lending it the idle reserved CPUs should recover most of that.
-   During a save the agent outranks it on those two, and one batch job began 17 s late beside a presave.
-4. Add a real ocean model, and paired confidence intervals.
+1. Run whole blocks of six episodes, which take 7 minutes at the heavy level. A run of 150 s meets two or three outside episodes, so its seed decides its goodput.
+2. Confirm the coverages of `memory` and `latency`, and calibrate MITgcm.
+3. Add paired confidence intervals, and print the steps so far when a run is interrupted.
