@@ -69,3 +69,5 @@ An earlier series of 40 boots "failed" 38 times, because the firmware's escape c
 | `TestSignalsInterruptOnlyCallsThatWait/static` | A newly notified `munmap` was missing from the calls that the tracer restarts | Added |
 | `test-qemu-topology` | `gang up` allowed a manager 30 s, whatever the failure timeout | It allows twice that timeout |
 | `TestFilesKeepIdentitiesOffsetsAndLocks` | It reached its timeout while it was still advancing, at a load average of 300 | None |
+| `TestOutOfBandByteSurvives`, once | TCP answers a read at the urgent mark with `EAGAIN` while a signal is pending, and the Go runtime sends `SIGURG`. A test that sends it failed 3 of 3 runs | The peek is repeated |
+| `checkpoints/large-rank-survives-prestaging`, 2 of 8 runs | The schedule's first cut saved the rank, so too little was left for a requested one to be prestaged. Three attempts had hidden that | The rank allocates after that cut; 20 of 20 |

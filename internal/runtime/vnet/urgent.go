@@ -132,9 +132,15 @@ func peekAcrossMark(descriptor int, length uint64, mark *vnetpb.UrgentMark) ([]b
 		return nil, err
 	}
 	peekRest := func() error {
-		rest, err := peekReceiveQueue(descriptor, length-mark.Offset)
-		data = append(data, rest...)
-		return err
+		// A read at the mark returns EAGAIN while any signal is pending, such as the Go runtime's SIGURG.
+		const maxAttemptCount = 1000
+		for attemptCount := 1; ; attemptCount++ {
+			rest, err := peekReceiveQueue(descriptor, length-mark.Offset)
+			if !errors.Is(err, unix.EAGAIN) || attemptCount == maxAttemptCount {
+				data = append(data, rest...)
+				return err
+			}
+		}
 	}
 	if mark.Offset == 0 {
 		err = peekRest()
