@@ -23,7 +23,7 @@ noisy before it and none has become noisier, which gives 4 moves.
 
 ## One cost model
 
-8436e811 replaced the table of cases with one rule: move if the mean stall over the expected remaining time exceeds the blackout, once the episode has a visible source or an unusual age. The next commit removes it.
+8436e811 replaced the table of cases with one rule: move if the mean stall over the expected remaining time exceeds the blackout, once the episode has a visible source or an unusual age. 43ce9b1e removes it.
 
 | Traces | Result |
 |---|---|
