@@ -32,6 +32,16 @@ Nothing dominates. A third of the CPU time of 1,024 ranks is idle. My guess is t
 
 A sandbox cannot unmount single inherited mounts, because its user namespace locks them. So the VMs' directories are below one mount, which the launcher detaches in a namespace of its own.
 
+## 1,024 ranks against the release
+
+b55ae3e and 6ceda774 alternated three times on an idle machine with 32 CPUs. [The table](../docs/performance.md#a-wide-job-of-real-ranks) has the method and each figure.
+
+- The first run of each version ended when its first `gang checkpoint` exited with 1. Only the end of the output was kept, which lacks the message, so the cause is not known.
+- The gain in the launch of 128 ranks does not show here: 24.2 and 21.9 s against 21.1 and 23.7 s. Nor is the restart faster: 21.5 s twice against 25.2 and 17.9 s.
+- The pause is longer, 1.03 and 0.89 s against 0.76 and 0.81 s, and a rank costs 36.1 MiB against 31.8 and 31.9. Neither is traced to a change.
+- A whole run, with the cluster's start and end and three requested checkpoints, took 126 and 123 s against 153 and 156 s, and 2,508 and 2,378 s of CPU time against 2,777 and 2,829 s.
+  That gain lies outside the timed phases, and is not traced either.
+
 ## What remains
 
 - **MPICH gets every other rank's address with one request each**, also under `mpirun`. With 1,024 ranks that is about 120 ms for each, with the wake-ups. Its PMI client is not exported, so the guest library
