@@ -50,3 +50,10 @@ What it found:
 5. The reference run of 20 s is useless here: its first step takes 12 s.
 
 None of the fixes has run at this size. The next run needs 27 GiB of disk for each host, a longer reference, and plain MPI's output kept for a comparison.
+
+## Questions for the second full run
+
+1. On nine machines first: do 25 GiB of disk suffice for two saves, a failure during the second, the repair and the next save? The first run ended there, and a full run costs 30 times as much.
+   One machine cannot tell: its hosts would share one disk and its page cache, and six such ranks with their copies need 140 GB of it.
+2. At full size: does the job finish with plain MPI's output, and where does its time go? `bench/phases` records each machine's CPUs, link and disk, and each rank's time outside MPI.
+   That should also explain the slow quiet steps of the first run.

@@ -45,6 +45,7 @@ type options struct {
 	failsDuringSave      bool
 	batchHostFlag        string
 	agentFlags, runFlags []string
+	modelFlags           []string
 
 	nodeIndex      int
 	controlAddress string
@@ -98,6 +99,7 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.StringVar(&o.fileSizes, "file-mib", "8,256", "in the mode files: comma-separated `list` of the MiB that each rank writes")
 	agentFlags := flags.String("agent-flags", "", "further `flags` of gang agent")
 	runFlags := flags.String("run-flags", "", "further `flags` of gang run")
+	modelFlags := flags.String("model-flags", "", "further `flags` of the model")
 	flags.StringVar(&o.controlAddress, "control", "", "on separate machines: the name or `address` of node 0")
 	flags.IntVar(&o.nodeIndex, "node", 0, "on separate machines: this machine's `index`, from 0 to the number of hosts and spares")
 	flags.BoolVar(&o.sharesCPUs, "shared-cpus", false, "this node shares its CPUs with others, so its figures mean little")
@@ -125,7 +127,7 @@ func parseOptions(arguments []string) (o options, err error) {
 			return o, fmt.Errorf("--noise-kinds has the unknown kind %q", kind)
 		}
 	}
-	o.agentFlags, o.runFlags = strings.Fields(*agentFlags), strings.Fields(*runFlags)
+	o.agentFlags, o.runFlags, o.modelFlags = strings.Fields(*agentFlags), strings.Fields(*runFlags), strings.Fields(*modelFlags)
 	if o.runs, err = parseRuns(*runList, *gang, o.workload); err != nil {
 		return o, err
 	}

@@ -65,7 +65,7 @@ func (n *node) runSeries(ctx context.Context, s *series) error {
 		}
 		result, err := execute(ctx, run)
 		if err == nil && n.isControl() && !run.measuresFiles {
-			err = s.addRun(result)
+			err = errors.Join(os.WriteFile(n.getResultPath(run, getJobName(0)+".out"), []byte(result.jobs[0].stdout), 0o644), s.addRun(result))
 		}
 		if err == nil && n.stepCount == 0 {
 			err = n.agreeOnStepCount(result)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
 const (
@@ -53,11 +56,14 @@ func (n *node) measureRoofline(ctx context.Context) (own roofline, err error) {
 	if err != nil {
 		return own, err
 	}
-	slowest := all[1]
+	var linkRates, diskRates []float64
 	for _, host := range all[1:][:n.hostCount] {
-		slowest = roofline{min(slowest.LinkRate, host.LinkRate), min(slowest.DiskRate, host.DiskRate)}
+		linkRates, diskRates = append(linkRates, host.LinkRate), append(diskRates, host.DiskRate)
 	}
-	return slowest, nil
+	if n.isControl() {
+		fmt.Printf("median link %.0f MiB/s, median disk %.0f MiB/s\n", harness.GetQuantile(linkRates, 0.5)/mebibyte, harness.GetQuantile(diskRates, 0.5)/mebibyte)
+	}
+	return roofline{slices.Min(linkRates), slices.Min(diskRates)}, nil
 }
 
 func generateBlock() []byte {

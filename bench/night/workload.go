@@ -31,10 +31,10 @@ var workloads = map[string]workload{
 
 func (o options) listModelArguments(stepCount int) []string {
 	w := o.workload
-	return []string{
+	return append([]string{
 		"--steps", strconv.Itoa(stepCount), "--step-ms", fmt.Sprintf("%.2f", w.arithmeticShare*float64(o.arithmeticMilliseconds)),
 		"--solver-iterations", strconv.Itoa(w.solverIterationCount), "--imbalance-percent", strconv.Itoa(w.imbalancePercent),
 		"--memory-mib", strconv.Itoa(o.rankMebibytes), "--dirty-percent", strconv.Itoa(o.dirtyPercent), "--sweep-mib", strconv.Itoa(w.sweepMebibytes),
 		"--transpose-mib", strconv.Itoa(w.transposeMebibytes), "--history-interval", "0", "--timestamps",
-	}
+	}, o.modelFlags...)
 }

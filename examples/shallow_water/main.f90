@@ -12,7 +12,7 @@ program shallow_water
 !$ use omp_lib, only: omp_set_num_threads
   implicit none
   integer :: step, thread_level, variable_length
-  real(real64) :: wind, work_start = 0, work_end = 0
+  real(real64) :: wind, work_start = 0, work_end = 0, physics_start = 0, physics_seconds = 0
 
   ! OpenMP's default is a thread for every CPU, in every rank. Threads are used only on request.
   call get_environment_variable('OMP_NUM_THREADS', length=variable_length)
@@ -27,10 +27,12 @@ program shallow_water
   if (writes_timestamps) call write_timestamp(0, 0d0)
 
   do step = 1, step_count
+    if (rank_time_interval > 0) physics_start = MPI_Wtime()
     if (writes_work_times) call cpu_time(work_start)
     wind = compute_wind(step)
     if (writes_work_times) call cpu_time(work_end)
     call rewrite_memory(wind + elevation(1, 1))
+    if (rank_time_interval > 0) physics_seconds = physics_seconds + (MPI_Wtime() - physics_start)
     call transpose_scratch()
     call advance_dynamics(wind)
     if (is_due(report_interval)) call write_report(step)
@@ -39,6 +41,10 @@ program shallow_water
       call write_restart()
     end if
     if (writes_timestamps) call write_timestamp(step, work_end - work_start)
+    if (is_due(rank_time_interval)) then
+      call write_rank_time(step, physics_seconds)
+      physics_seconds = 0
+    end if
   end do
 
   call close_output()

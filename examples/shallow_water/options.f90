@@ -19,6 +19,7 @@ module options
   integer, public, protected :: transpose_mebibytes = 0
   integer, public, protected :: report_interval = 10
   integer, public, protected :: history_interval = 50
+  integer, public, protected :: rank_time_interval = 0
   logical, public, protected :: writes_timestamps = .false., writes_work_times = .false.
 
   character(*), parameter :: usage(*) = [character(100) :: &
@@ -37,7 +38,8 @@ module options
     '  --report-interval N    steps between lines on stdout and in model.log; 0: none (10)', &
     '  --history-interval N   steps between history files and restart.dat; 0: none (50)', &
     '  --timestamps           write "step N time UNIX_SECONDS" to stderr after each step', &
-    '  --work-times           add "work SECONDS": the most CPU time of a rank for --step-ms']
+    '  --work-times           add "work SECONDS": the most CPU time of a rank for --step-ms', &
+    '  --rank-times N         every N steps, each rank writes its time outside MPI to stderr (0)']
 
   integer :: argument_index = 0
   character(:), allocatable :: name, inline_value
@@ -63,6 +65,7 @@ contains
       case ('--history-interval');  history_interval = read_integer(0, 999999999)
       case ('--timestamps');        writes_timestamps = .true.
       case ('--work-times');        writes_work_times = .true.
+      case ('--rank-times');        rank_time_interval = read_integer(0, 999999999)
       case ('--help', '-h');        call stop_with_message(output_unit, usage, 0)
       case default;                 call reject_option('is unknown; see --help')
       end select

@@ -14,7 +14,7 @@ module output
   use posix
   implicit none
   private
-  public :: open_output, write_report, write_history, write_restart, write_timestamp, close_output
+  public :: open_output, write_report, write_history, write_restart, write_timestamp, write_rank_time, close_output
 
   integer, parameter :: scratch_record_count = 4
   integer :: log_unit, scratch_unit, report_count = 0
@@ -110,6 +110,13 @@ contains
     if (writes_work_times) write (work_text, '(a, es13.6)') ' work ', max_work_seconds
     write (error_unit, '(a, i0, a, i0, a, i6.6, a)') &
       'step ', step, ' time ', time%seconds, '.', time%nanoseconds / 1000, trim(work_text)
+    flush (error_unit)
+  end subroutine
+
+  subroutine write_rank_time(step, physics_seconds)
+    integer, intent(in) :: step
+    real(real64), intent(in) :: physics_seconds
+    write (error_unit, '(a, i0, a, i0, a, es10.3)') 'rank ', rank, ' step ', step, ' physics ', physics_seconds
     flush (error_unit)
   end subroutine
 
