@@ -1129,7 +1129,7 @@ var File_api_gangpb_cluster_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe0\x01\n" +
+	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/limits.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe0\x01\n" +
 	"\x14ConfirmOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12#\n" +
 	"\rcheckpoint_id\x18\x02 \x01(\x04R\fcheckpointId\x12\x1d\n" +
@@ -1216,7 +1216,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"4\n" +
 	"\n" +
 	"EventBatch\x12&\n" +
-	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xd6\v\n" +
+	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xcf\r\n" +
 	"\aCluster\x12B\n" +
 	"\tCreateJob\x12\x19.gang.v1.CreateJobRequest\x1a\x1a.gang.v1.CreateJobResponse\x12:\n" +
 	"\vRenewUpload\x12\x13.gang.v1.JobRequest\x1a\x16.google.protobuf.Empty\x12+\n" +
@@ -1242,7 +1242,12 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\tDrainHost\x12\x14.gang.v1.HostRequest\x1a\r.gang.v1.Host\x122\n" +
 	"\vUndrainHost\x12\x14.gang.v1.HostRequest\x1a\r.gang.v1.Host\x12:\n" +
 	"\n" +
-	"RemoveHost\x12\x14.gang.v1.HostRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
+	"RemoveHost\x12\x14.gang.v1.HostRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
+	"\n" +
+	"ListLimits\x12\x16.google.protobuf.Empty\x1a\x1b.gang.v1.ListLimitsResponse\x124\n" +
+	"\tSetLimits\x12\x0f.gang.v1.Limits\x1a\x16.google.protobuf.Empty\x12=\n" +
+	"\fRemoveLimits\x12\x15.gang.v1.LimitSubject\x1a\x16.google.protobuf.Empty\x12?\n" +
+	"\bGetUsage\x12\x18.gang.v1.GetUsageRequest\x1a\x19.gang.v1.GetUsageResponse\x12?\n" +
 	"\n" +
 	"ListEvents\x12\x1a.gang.v1.ListEventsRequest\x1a\x13.gang.v1.EventBatch0\x01\x129\n" +
 	"\rExportRecords\x12\x16.google.protobuf.Empty\x1a\x0e.gang.v1.Chunk0\x01\x12?\n" +
@@ -1290,8 +1295,13 @@ var file_api_gangpb_cluster_proto_goTypes = []any{
 	(*Event)(nil),                      // 25: gang.v1.Event
 	(*ListJobSummariesRequest)(nil),    // 26: gang.v1.ListJobSummariesRequest
 	(*emptypb.Empty)(nil),              // 27: google.protobuf.Empty
-	(*ListJobSummariesResponse)(nil),   // 28: gang.v1.ListJobSummariesResponse
-	(*Chunk)(nil),                      // 29: gang.v1.Chunk
+	(*Limits)(nil),                     // 28: gang.v1.Limits
+	(*LimitSubject)(nil),               // 29: gang.v1.LimitSubject
+	(*GetUsageRequest)(nil),            // 30: gang.v1.GetUsageRequest
+	(*ListJobSummariesResponse)(nil),   // 31: gang.v1.ListJobSummariesResponse
+	(*ListLimitsResponse)(nil),         // 32: gang.v1.ListLimitsResponse
+	(*GetUsageResponse)(nil),           // 33: gang.v1.GetUsageResponse
+	(*Chunk)(nil),                      // 34: gang.v1.Chunk
 }
 var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	1,  // 0: gang.v1.ConfirmOutputRequest.publication:type_name -> gang.v1.ClientPublication
@@ -1336,36 +1346,44 @@ var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	13, // 39: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
 	13, // 40: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
 	13, // 41: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
-	15, // 42: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	27, // 43: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
-	27, // 44: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
-	5,  // 45: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	27, // 46: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
-	18, // 47: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	18, // 48: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	10, // 49: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	28, // 50: gang.v1.Cluster.ListJobSummaries:output_type -> gang.v1.ListJobSummariesResponse
-	18, // 51: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	18, // 52: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
-	18, // 53: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
-	18, // 54: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	18, // 55: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	18, // 56: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	18, // 57: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	18, // 58: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	27, // 59: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	27, // 60: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
-	3,  // 61: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
-	27, // 62: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	14, // 63: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	24, // 64: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	24, // 65: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	27, // 66: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	16, // 67: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	29, // 68: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
-	27, // 69: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
-	45, // [45:70] is the sub-list for method output_type
-	20, // [20:45] is the sub-list for method input_type
+	27, // 42: gang.v1.Cluster.ListLimits:input_type -> google.protobuf.Empty
+	28, // 43: gang.v1.Cluster.SetLimits:input_type -> gang.v1.Limits
+	29, // 44: gang.v1.Cluster.RemoveLimits:input_type -> gang.v1.LimitSubject
+	30, // 45: gang.v1.Cluster.GetUsage:input_type -> gang.v1.GetUsageRequest
+	15, // 46: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	27, // 47: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	27, // 48: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	5,  // 49: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	27, // 50: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
+	18, // 51: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	18, // 52: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	10, // 53: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	31, // 54: gang.v1.Cluster.ListJobSummaries:output_type -> gang.v1.ListJobSummariesResponse
+	18, // 55: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	18, // 56: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
+	18, // 57: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
+	18, // 58: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	18, // 59: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	18, // 60: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	18, // 61: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	18, // 62: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	27, // 63: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	27, // 64: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
+	3,  // 65: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
+	27, // 66: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	14, // 67: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	24, // 68: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	24, // 69: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	27, // 70: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	32, // 71: gang.v1.Cluster.ListLimits:output_type -> gang.v1.ListLimitsResponse
+	27, // 72: gang.v1.Cluster.SetLimits:output_type -> google.protobuf.Empty
+	27, // 73: gang.v1.Cluster.RemoveLimits:output_type -> google.protobuf.Empty
+	33, // 74: gang.v1.Cluster.GetUsage:output_type -> gang.v1.GetUsageResponse
+	16, // 75: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	34, // 76: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	27, // 77: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	49, // [49:78] is the sub-list for method output_type
+	20, // [20:49] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -1380,6 +1398,7 @@ func file_api_gangpb_cluster_proto_init() {
 	file_api_gangpb_job_proto_init()
 	file_api_gangpb_job_data_proto_init()
 	file_api_gangpb_job_summary_proto_init()
+	file_api_gangpb_limits_proto_init()
 	file_api_gangpb_signal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -42,6 +42,10 @@ const (
 	Cluster_DrainHost_FullMethodName          = "/gang.v1.Cluster/DrainHost"
 	Cluster_UndrainHost_FullMethodName        = "/gang.v1.Cluster/UndrainHost"
 	Cluster_RemoveHost_FullMethodName         = "/gang.v1.Cluster/RemoveHost"
+	Cluster_ListLimits_FullMethodName         = "/gang.v1.Cluster/ListLimits"
+	Cluster_SetLimits_FullMethodName          = "/gang.v1.Cluster/SetLimits"
+	Cluster_RemoveLimits_FullMethodName       = "/gang.v1.Cluster/RemoveLimits"
+	Cluster_GetUsage_FullMethodName           = "/gang.v1.Cluster/GetUsage"
 	Cluster_ListEvents_FullMethodName         = "/gang.v1.Cluster/ListEvents"
 	Cluster_ExportRecords_FullMethodName      = "/gang.v1.Cluster/ExportRecords"
 	Cluster_FinishRestore_FullMethodName      = "/gang.v1.Cluster/FinishRestore"
@@ -93,6 +97,13 @@ type ClusterClient interface {
 	UndrainHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*Host, error)
 	// RemoveHost forgets a host that is down, and gives up the copies on its disk.
 	RemoveHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	ListLimits(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListLimitsResponse, error)
+	// SetLimits changes the values that the request sets. It stops no job. It and RemoveLimits are for administrators.
+	SetLimits(ctx context.Context, in *Limits, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// RemoveLimits unsets all values of a subject.
+	RemoveLimits(ctx context.Context, in *LimitSubject, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// GetUsage includes running and removed jobs.
+	GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*GetUsageResponse, error)
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EventBatch], error)
 	// ExportRecords sends the managers' records as of one moment, for a backup. Their encoding is not
 	// part of the API. It is for administrators.
@@ -339,6 +350,46 @@ func (c *clusterClient) RemoveHost(ctx context.Context, in *HostRequest, opts ..
 	return out, nil
 }
 
+func (c *clusterClient) ListLimits(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListLimitsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListLimitsResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListLimits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) SetLimits(ctx context.Context, in *Limits, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cluster_SetLimits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RemoveLimits(ctx context.Context, in *LimitSubject, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cluster_RemoveLimits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*GetUsageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetUsageResponse)
+	err := c.cc.Invoke(ctx, Cluster_GetUsage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EventBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Cluster_ServiceDesc.Streams[1], Cluster_ListEvents_FullMethodName, cOpts...)
@@ -433,6 +484,13 @@ type ClusterServer interface {
 	UndrainHost(context.Context, *HostRequest) (*Host, error)
 	// RemoveHost forgets a host that is down, and gives up the copies on its disk.
 	RemoveHost(context.Context, *HostRequest) (*emptypb.Empty, error)
+	ListLimits(context.Context, *emptypb.Empty) (*ListLimitsResponse, error)
+	// SetLimits changes the values that the request sets. It stops no job. It and RemoveLimits are for administrators.
+	SetLimits(context.Context, *Limits) (*emptypb.Empty, error)
+	// RemoveLimits unsets all values of a subject.
+	RemoveLimits(context.Context, *LimitSubject) (*emptypb.Empty, error)
+	// GetUsage includes running and removed jobs.
+	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
 	ListEvents(*ListEventsRequest, grpc.ServerStreamingServer[EventBatch]) error
 	// ExportRecords sends the managers' records as of one moment, for a backup. Their encoding is not
 	// part of the API. It is for administrators.
@@ -515,6 +573,18 @@ func (UnimplementedClusterServer) UndrainHost(context.Context, *HostRequest) (*H
 }
 func (UnimplementedClusterServer) RemoveHost(context.Context, *HostRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveHost not implemented")
+}
+func (UnimplementedClusterServer) ListLimits(context.Context, *emptypb.Empty) (*ListLimitsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListLimits not implemented")
+}
+func (UnimplementedClusterServer) SetLimits(context.Context, *Limits) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetLimits not implemented")
+}
+func (UnimplementedClusterServer) RemoveLimits(context.Context, *LimitSubject) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveLimits not implemented")
+}
+func (UnimplementedClusterServer) GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUsage not implemented")
 }
 func (UnimplementedClusterServer) ListEvents(*ListEventsRequest, grpc.ServerStreamingServer[EventBatch]) error {
 	return status.Error(codes.Unimplemented, "method ListEvents not implemented")
@@ -935,6 +1005,78 @@ func _Cluster_RemoveHost_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_ListLimits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListLimits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListLimits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListLimits(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_SetLimits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Limits)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetLimits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetLimits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetLimits(ctx, req.(*Limits))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_RemoveLimits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LimitSubject)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RemoveLimits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RemoveLimits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RemoveLimits(ctx, req.(*LimitSubject))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_GetUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).GetUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_GetUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).GetUsage(ctx, req.(*GetUsageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_ListEvents_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ListEventsRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1065,6 +1207,22 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveHost",
 			Handler:    _Cluster_RemoveHost_Handler,
+		},
+		{
+			MethodName: "ListLimits",
+			Handler:    _Cluster_ListLimits_Handler,
+		},
+		{
+			MethodName: "SetLimits",
+			Handler:    _Cluster_SetLimits_Handler,
+		},
+		{
+			MethodName: "RemoveLimits",
+			Handler:    _Cluster_RemoveLimits_Handler,
+		},
+		{
+			MethodName: "GetUsage",
+			Handler:    _Cluster_GetUsage_Handler,
 		},
 		{
 			MethodName: "FinishRestore",

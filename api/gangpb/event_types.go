@@ -57,6 +57,7 @@ const (
 	EventHostQuarantined = "host_quarantined"
 	EventHostReleased    = "host_released"
 
+	EventLimitsChanged      = "limits_changed"
 	EventCredentialsRevoked = "credentials_revoked"
 	EventClusterRestored    = "cluster_restored"
 	EventRecordRestored     = "record_restored"

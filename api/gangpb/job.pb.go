@@ -271,6 +271,7 @@ type JobSpec struct {
 	NoQueue bool `protobuf:"varint,11,opt,name=no_queue,json=noQueue" json:"no_queue,omitempty"`
 	// Higher values start first, and preempt MPI jobs with lower values: those of the same owner, or
 	// all if an administrator set the value or the managers list the owner in --preempting-users.
+	// Against the jobs of other users, it counts as Job.effective_priority.
 	Priority int32 `protobuf:"varint,12,opt,name=priority" json:"priority,omitempty"`
 	// Limit on running time. Unset means no limit.
 	TimeLimit *durationpb.Duration `protobuf:"bytes,13,opt,name=time_limit,json=timeLimit" json:"time_limit,omitempty"`
@@ -1545,8 +1546,10 @@ type Job struct {
 	Publication      *Publication `protobuf:"bytes,771,opt,name=publication" json:"publication,omitempty"`
 	// The event deadline_at_risk has been recorded, and the deadline is still at risk.
 	IsDeadlineAtRisk bool `protobuf:"varint,772,opt,name=is_deadline_at_risk,json=isDeadlineAtRisk" json:"is_deadline_at_risk,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// spec.priority, or the owner's Limits.max_priority if that is lower and applies. Filled in replies, not stored.
+	EffectivePriority int32 `protobuf:"varint,340,opt,name=effective_priority,json=effectivePriority" json:"effective_priority,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1878,6 +1881,13 @@ func (x *Job) GetIsDeadlineAtRisk() bool {
 		return x.IsDeadlineAtRisk
 	}
 	return false
+}
+
+func (x *Job) GetEffectivePriority() int32 {
+	if x != nil {
+		return x.EffectivePriority
+	}
+	return 0
 }
 
 type RankPlacement struct {
@@ -3105,7 +3115,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x85\x11\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xb5\x11\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -3154,7 +3164,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x06number\x18\x82\x06 \x01(\x04R\x06number\x12,\n" +
 	"\x11outbound_networks\x18\xf8\x05 \x03(\tR\x10outboundNetworks\x127\n" +
 	"\vpublication\x18\x83\x06 \x01(\v2\x14.gang.v1.PublicationR\vpublication\x12.\n" +
-	"\x13is_deadline_at_risk\x18\x84\x06 \x01(\bR\x10isDeadlineAtRisk\x1aR\n" +
+	"\x13is_deadline_at_risk\x18\x84\x06 \x01(\bR\x10isDeadlineAtRisk\x12.\n" +
+	"\x12effective_priority\x18\xd4\x02 \x01(\x05R\x11effectivePriority\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"T\n" +

@@ -32,6 +32,9 @@ const (
 	WaitCause_WAIT_CAUSE_ARRAY_LIMIT WaitCause = 4
 	// A user has suspended it.
 	WaitCause_WAIT_CAUSE_SUSPENDED WaitCause = 5
+	// Limits.max_reserved_cpus and Limits.max_batch_jobs, of the owner or the group.
+	WaitCause_WAIT_CAUSE_CPU_LIMIT       WaitCause = 6
+	WaitCause_WAIT_CAUSE_BATCH_JOB_LIMIT WaitCause = 7
 )
 
 // Enum value maps for WaitCause.
@@ -43,14 +46,18 @@ var (
 		3: "WAIT_CAUSE_BEGIN_TIME",
 		4: "WAIT_CAUSE_ARRAY_LIMIT",
 		5: "WAIT_CAUSE_SUSPENDED",
+		6: "WAIT_CAUSE_CPU_LIMIT",
+		7: "WAIT_CAUSE_BATCH_JOB_LIMIT",
 	}
 	WaitCause_value = map[string]int32{
-		"WAIT_CAUSE_NONE":        0,
-		"WAIT_CAUSE_RESOURCES":   1,
-		"WAIT_CAUSE_DEPENDENCY":  2,
-		"WAIT_CAUSE_BEGIN_TIME":  3,
-		"WAIT_CAUSE_ARRAY_LIMIT": 4,
-		"WAIT_CAUSE_SUSPENDED":   5,
+		"WAIT_CAUSE_NONE":            0,
+		"WAIT_CAUSE_RESOURCES":       1,
+		"WAIT_CAUSE_DEPENDENCY":      2,
+		"WAIT_CAUSE_BEGIN_TIME":      3,
+		"WAIT_CAUSE_ARRAY_LIMIT":     4,
+		"WAIT_CAUSE_SUSPENDED":       5,
+		"WAIT_CAUSE_CPU_LIMIT":       6,
+		"WAIT_CAUSE_BATCH_JOB_LIMIT": 7,
 	}
 )
 
@@ -468,14 +475,16 @@ const file_api_gangpb_job_summary_proto_rawDesc = "" +
 	"\n" +
 	"wait_cause\x18\x17 \x01(\x0e2\x12.gang.v1.WaitCauseR\twaitCause\x12#\n" +
 	"\ris_completing\x18\x18 \x01(\bR\fisCompleting\x120\n" +
-	"\x14has_unwritten_output\x18\x19 \x01(\bR\x12hasUnwrittenOutput*\xa6\x01\n" +
+	"\x14has_unwritten_output\x18\x19 \x01(\bR\x12hasUnwrittenOutput*\xe0\x01\n" +
 	"\tWaitCause\x12\x13\n" +
 	"\x0fWAIT_CAUSE_NONE\x10\x00\x12\x18\n" +
 	"\x14WAIT_CAUSE_RESOURCES\x10\x01\x12\x19\n" +
 	"\x15WAIT_CAUSE_DEPENDENCY\x10\x02\x12\x19\n" +
 	"\x15WAIT_CAUSE_BEGIN_TIME\x10\x03\x12\x1a\n" +
 	"\x16WAIT_CAUSE_ARRAY_LIMIT\x10\x04\x12\x18\n" +
-	"\x14WAIT_CAUSE_SUSPENDED\x10\x05B0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x14WAIT_CAUSE_SUSPENDED\x10\x05\x12\x18\n" +
+	"\x14WAIT_CAUSE_CPU_LIMIT\x10\x06\x12\x1e\n" +
+	"\x1aWAIT_CAUSE_BATCH_JOB_LIMIT\x10\aB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_job_summary_proto_rawDescOnce sync.Once

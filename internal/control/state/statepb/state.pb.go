@@ -89,7 +89,9 @@ type Snapshot struct {
 	// Jobs whose data hosts may delete.
 	RemovedJobIds []string `protobuf:"bytes,40,rep,name=removed_job_ids,json=removedJobIds" json:"removed_job_ids,omitempty"`
 	// The highest number that a job has had.
-	LastJobNumber uint64 `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
+	LastJobNumber uint64           `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
+	Limits        []*gangpb.Limits `protobuf:"bytes,340,rep,name=limits" json:"limits,omitempty"`
+	UsageRecords  []*UsageRecord   `protobuf:"bytes,341,rep,name=usage_records,json=usageRecords" json:"usage_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,20 @@ func (x *Snapshot) GetLastJobNumber() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetLimits() []*gangpb.Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Snapshot) GetUsageRecords() []*UsageRecord {
+	if x != nil {
+		return x.UsageRecords
+	}
+	return nil
+}
+
 // Backup is the contents of a file of `gang backup`.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -281,8 +297,11 @@ type Change struct {
 	IsRestorePending *bool              `protobuf:"varint,15,opt,name=is_restore_pending,json=isRestorePending" json:"is_restore_pending,omitempty"`
 	Revocation       *gangpb.Revocation `protobuf:"bytes,16,opt,name=revocation" json:"revocation,omitempty"`
 	// An element of Snapshot.removed_job_ids, to which removed_job adds.
-	ExpiredRemoval string `protobuf:"bytes,40,opt,name=expired_removal,json=expiredRemoval" json:"expired_removal,omitempty"`
-	LastJobNumber  uint64 `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
+	ExpiredRemoval string               `protobuf:"bytes,40,opt,name=expired_removal,json=expiredRemoval" json:"expired_removal,omitempty"`
+	LastJobNumber  uint64               `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
+	Limits         *gangpb.Limits       `protobuf:"bytes,340,opt,name=limits" json:"limits,omitempty"`
+	UsageRecords   []*UsageRecord       `protobuf:"bytes,341,rep,name=usage_records,json=usageRecords" json:"usage_records,omitempty"`
+	RemovedLimits  *gangpb.LimitSubject `protobuf:"bytes,342,opt,name=removed_limits,json=removedLimits" json:"removed_limits,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -406,6 +425,27 @@ func (x *Change) GetLastJobNumber() uint64 {
 		return x.LastJobNumber
 	}
 	return 0
+}
+
+func (x *Change) GetLimits() *gangpb.Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Change) GetUsageRecords() []*UsageRecord {
+	if x != nil {
+		return x.UsageRecords
+	}
+	return nil
+}
+
+func (x *Change) GetRemovedLimits() *gangpb.LimitSubject {
+	if x != nil {
+		return x.RemovedLimits
+	}
+	return nil
 }
 
 type HostRecord struct {
@@ -556,8 +596,10 @@ type JobRecord struct {
 	CommitRestoredIncarnation uint64 `protobuf:"varint,700,opt,name=commit_restored_incarnation,json=commitRestoredIncarnation" json:"commit_restored_incarnation,omitempty"`
 	// The version at the job's newest commit, or at a cancellation with no restore since that commit. 0 in older records.
 	DecisionVersion uint64 `protobuf:"varint,701,opt,name=decision_version,json=decisionVersion" json:"decision_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The job's usage up to save_time. Its removal adds that to the owner's UsageRecords.
+	Usage         []*DailyUsage `protobuf:"bytes,340,rep,name=usage" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -807,6 +849,127 @@ func (x *JobRecord) GetDecisionVersion() uint64 {
 	return 0
 }
 
+func (x *JobRecord) GetUsage() []*DailyUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+type DailyUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Days since 1970, in UTC.
+	Day           int64         `protobuf:"varint,1,opt,name=day" json:"day,omitempty"`
+	Usage         *gangpb.Usage `protobuf:"bytes,2,opt,name=usage" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DailyUsage) Reset() {
+	*x = DailyUsage{}
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DailyUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DailyUsage) ProtoMessage() {}
+
+func (x *DailyUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DailyUsage.ProtoReflect.Descriptor instead.
+func (*DailyUsage) Descriptor() ([]byte, []int) {
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DailyUsage) GetDay() int64 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+func (x *DailyUsage) GetUsage() *gangpb.Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// UsageRecord is the usage of one owner's removed jobs in one period of consecutive days.
+type UsageRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         string                 `protobuf:"bytes,1,opt,name=owner" json:"owner,omitempty"`
+	FirstDay      int64                  `protobuf:"varint,2,opt,name=first_day,json=firstDay" json:"first_day,omitempty"`
+	Days          []*DailyUsage          `protobuf:"bytes,3,rep,name=days" json:"days,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRecord) Reset() {
+	*x = UsageRecord{}
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRecord) ProtoMessage() {}
+
+func (x *UsageRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
+func (*UsageRecord) Descriptor() ([]byte, []int) {
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UsageRecord) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *UsageRecord) GetFirstDay() int64 {
+	if x != nil {
+		return x.FirstDay
+	}
+	return 0
+}
+
+func (x *UsageRecord) GetDays() []*DailyUsage {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
 type SurplusCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
@@ -817,7 +980,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +992,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1005,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SurplusCopy) GetHost() string {
@@ -870,7 +1033,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1045,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1058,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Link) GetHosts() []string {
@@ -919,7 +1082,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1094,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1107,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinToken) GetHash() string {
@@ -979,7 +1142,7 @@ var File_internal_control_state_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x03\n" +
+	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x17api/gangpb/limits.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8d\x04\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -992,13 +1155,15 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	" \x01(\bR\x10isRestorePending\x125\n" +
 	"\vrevocations\x18\v \x03(\v2\x13.gang.v1.RevocationR\vrevocations\x12&\n" +
 	"\x0fremoved_job_ids\x18( \x03(\tR\rremovedJobIds\x12'\n" +
-	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\"\xec\x01\n" +
+	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\x12(\n" +
+	"\x06limits\x18\xd4\x02 \x03(\v2\x0f.gang.v1.LimitsR\x06limits\x12@\n" +
+	"\rusage_records\x18\xd5\x02 \x03(\v2\x1a.gang.state.v1.UsageRecordR\fusageRecords\"\xec\x01\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x123\n" +
 	"\x15authority_certificate\x18\x03 \x01(\fR\x14authorityCertificate\x12#\n" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
-	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\xb8\x04\n" +
+	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\xe3\x05\n" +
 	"\x06Change\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -1017,7 +1182,10 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"revocation\x18\x10 \x01(\v2\x13.gang.v1.RevocationR\n" +
 	"revocation\x12'\n" +
 	"\x0fexpired_removal\x18( \x01(\tR\x0eexpiredRemoval\x12'\n" +
-	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\"\xa3\x02\n" +
+	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\x12(\n" +
+	"\x06limits\x18\xd4\x02 \x01(\v2\x0f.gang.v1.LimitsR\x06limits\x12@\n" +
+	"\rusage_records\x18\xd5\x02 \x03(\v2\x1a.gang.state.v1.UsageRecordR\fusageRecords\x12=\n" +
+	"\x0eremoved_limits\x18\xd6\x02 \x01(\v2\x15.gang.v1.LimitSubjectR\rremovedLimits\"\xa3\x02\n" +
 	"\n" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
@@ -1027,7 +1195,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x16duplicate_instance_ids\x18\x15 \x03(\tR\x14duplicateInstanceIds\x124\n" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
-	"quarantine\"\xc1\v\n" +
+	"quarantine\"\xf3\v\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1062,7 +1230,16 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x9a\x03 \x01(\x04R\aversion\x12*\n" +
 	"\x10restored_version\x18\x9b\x03 \x01(\x04R\x0frestoredVersion\x12?\n" +
 	"\x1bcommit_restored_incarnation\x18\xbc\x05 \x01(\x04R\x19commitRestoredIncarnation\x12*\n" +
-	"\x10decision_version\x18\xbd\x05 \x01(\x04R\x0fdecisionVersion\"?\n" +
+	"\x10decision_version\x18\xbd\x05 \x01(\x04R\x0fdecisionVersion\x120\n" +
+	"\x05usage\x18\xd4\x02 \x03(\v2\x19.gang.state.v1.DailyUsageR\x05usage\"D\n" +
+	"\n" +
+	"DailyUsage\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\x03R\x03day\x12$\n" +
+	"\x05usage\x18\x02 \x01(\v2\x0e.gang.v1.UsageR\x05usage\"o\n" +
+	"\vUsageRecord\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
+	"\tfirst_day\x18\x02 \x01(\x03R\bfirstDay\x12-\n" +
+	"\x04days\x18\x03 \x03(\v2\x19.gang.state.v1.DailyUsageR\x04days\"?\n" +
 	"\vSurplusCopy\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\"\x1c\n" +
@@ -1093,7 +1270,7 @@ func file_internal_control_state_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_state_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_control_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(Drain)(0),                     // 0: gang.state.v1.Drain
 	(*Snapshot)(nil),               // 1: gang.state.v1.Snapshot
@@ -1101,49 +1278,62 @@ var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(*Change)(nil),                 // 3: gang.state.v1.Change
 	(*HostRecord)(nil),             // 4: gang.state.v1.HostRecord
 	(*JobRecord)(nil),              // 5: gang.state.v1.JobRecord
-	(*SurplusCopy)(nil),            // 6: gang.state.v1.SurplusCopy
-	(*Link)(nil),                   // 7: gang.state.v1.Link
-	(*JoinToken)(nil),              // 8: gang.state.v1.JoinToken
-	(*gangpb.Event)(nil),           // 9: gang.v1.Event
-	(*gangpb.Revocation)(nil),      // 10: gang.v1.Revocation
-	(*timestamppb.Timestamp)(nil),  // 11: google.protobuf.Timestamp
-	(*gangpb.HostDescription)(nil), // 12: gang.v1.HostDescription
-	(*gangpb.Quarantine)(nil),      // 13: gang.v1.Quarantine
-	(*gangpb.Job)(nil),             // 14: gang.v1.Job
-	(*durationpb.Duration)(nil),    // 15: google.protobuf.Duration
-	(*gangpb.StepHistory)(nil),     // 16: gang.v1.StepHistory
-	(*gangpb.Generation)(nil),      // 17: gang.v1.Generation
+	(*DailyUsage)(nil),             // 6: gang.state.v1.DailyUsage
+	(*UsageRecord)(nil),            // 7: gang.state.v1.UsageRecord
+	(*SurplusCopy)(nil),            // 8: gang.state.v1.SurplusCopy
+	(*Link)(nil),                   // 9: gang.state.v1.Link
+	(*JoinToken)(nil),              // 10: gang.state.v1.JoinToken
+	(*gangpb.Event)(nil),           // 11: gang.v1.Event
+	(*gangpb.Revocation)(nil),      // 12: gang.v1.Revocation
+	(*gangpb.Limits)(nil),          // 13: gang.v1.Limits
+	(*timestamppb.Timestamp)(nil),  // 14: google.protobuf.Timestamp
+	(*gangpb.LimitSubject)(nil),    // 15: gang.v1.LimitSubject
+	(*gangpb.HostDescription)(nil), // 16: gang.v1.HostDescription
+	(*gangpb.Quarantine)(nil),      // 17: gang.v1.Quarantine
+	(*gangpb.Job)(nil),             // 18: gang.v1.Job
+	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
+	(*gangpb.StepHistory)(nil),     // 20: gang.v1.StepHistory
+	(*gangpb.Generation)(nil),      // 21: gang.v1.Generation
+	(*gangpb.Usage)(nil),           // 22: gang.v1.Usage
 }
 var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
 	5,  // 1: gang.state.v1.Snapshot.jobs:type_name -> gang.state.v1.JobRecord
-	8,  // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
-	9,  // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
-	10, // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
-	11, // 5: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
-	1,  // 6: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
-	4,  // 7: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
-	5,  // 8: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
-	8,  // 9: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
-	9,  // 10: gang.state.v1.Change.events:type_name -> gang.v1.Event
-	10, // 11: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
-	12, // 12: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
-	0,  // 13: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
-	13, // 14: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
-	14, // 15: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
-	7,  // 16: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
-	15, // 17: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	11, // 18: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	16, // 19: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
-	17, // 20: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
-	6,  // 21: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
-	11, // 22: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
-	11, // 23: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
+	11, // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
+	12, // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
+	13, // 5: gang.state.v1.Snapshot.limits:type_name -> gang.v1.Limits
+	7,  // 6: gang.state.v1.Snapshot.usage_records:type_name -> gang.state.v1.UsageRecord
+	14, // 7: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
+	1,  // 8: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
+	4,  // 9: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
+	5,  // 10: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
+	10, // 11: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
+	11, // 12: gang.state.v1.Change.events:type_name -> gang.v1.Event
+	12, // 13: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
+	13, // 14: gang.state.v1.Change.limits:type_name -> gang.v1.Limits
+	7,  // 15: gang.state.v1.Change.usage_records:type_name -> gang.state.v1.UsageRecord
+	15, // 16: gang.state.v1.Change.removed_limits:type_name -> gang.v1.LimitSubject
+	16, // 17: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
+	0,  // 18: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
+	17, // 19: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
+	18, // 20: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
+	9,  // 21: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
+	19, // 22: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
+	14, // 23: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	20, // 24: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
+	21, // 25: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
+	8,  // 26: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
+	14, // 27: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
+	6,  // 28: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
+	22, // 29: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	6,  // 30: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	14, // 31: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
@@ -1157,7 +1347,7 @@ func file_internal_control_state_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_state_statepb_state_proto_rawDesc), len(file_internal_control_state_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
