@@ -958,6 +958,85 @@ func (x *HostRequest) GetHost() string {
 	return ""
 }
 
+type StartDrainRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exactly one of these two is set.
+	Host   string `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
+	Rack   string `protobuf:"bytes,2,opt,name=rack" json:"rack,omitempty"`
+	Reason string `protobuf:"bytes,3,opt,name=reason" json:"reason,omitempty"`
+	// Unset means now.
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=start_time,json=startTime" json:"start_time,omitempty"`
+	// The time from the start, or from now if that is later, until Maintenance.eviction_time.
+	EvictionTimeout *durationpb.Duration `protobuf:"bytes,5,opt,name=eviction_timeout,json=evictionTimeout" json:"eviction_timeout,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StartDrainRequest) Reset() {
+	*x = StartDrainRequest{}
+	mi := &file_api_gangpb_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartDrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartDrainRequest) ProtoMessage() {}
+
+func (x *StartDrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartDrainRequest.ProtoReflect.Descriptor instead.
+func (*StartDrainRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StartDrainRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *StartDrainRequest) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *StartDrainRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *StartDrainRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *StartDrainRequest) GetEvictionTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.EvictionTimeout
+	}
+	return nil
+}
+
 type ListHostsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts []*Host                `protobuf:"bytes,1,rep,name=hosts" json:"hosts,omitempty"`
@@ -969,7 +1048,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[14]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1060,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[14]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1073,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -1025,7 +1104,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[15]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1116,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[15]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1129,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListEventsRequest) GetJob() string {
@@ -1090,7 +1169,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[16]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1181,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[16]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1194,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EventBatch) GetEvents() []*Event {
@@ -1129,7 +1208,7 @@ var File_api_gangpb_cluster_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/limits.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe0\x01\n" +
+	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/limits.proto\x1a\x19api/gangpb/managers.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe0\x01\n" +
 	"\x14ConfirmOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12#\n" +
 	"\rcheckpoint_id\x18\x02 \x01(\x04R\fcheckpointId\x12\x1d\n" +
@@ -1204,7 +1283,14 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x06target\x18\x04 \x01(\x0e2\x15.gang.v1.SignalTargetR\x06target\x12=\n" +
 	"\rinitial_state\x18\x0f \x01(\v2\x18.gang.v1.InitialJobStateR\finitialState\"!\n" +
 	"\vHostRequest\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\tR\x04host\"\\\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\"\xd4\x01\n" +
+	"\x11StartDrainRequest\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
+	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x129\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12D\n" +
+	"\x10eviction_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0fevictionTimeout\"\\\n" +
 	"\x11ListHostsResponse\x12#\n" +
 	"\x05hosts\x18\x01 \x03(\v2\r.gang.v1.HostR\x05hosts\x12\"\n" +
 	"\fshared_paths\x18\xdc\x06 \x03(\tR\vsharedPaths\"\x9f\x01\n" +
@@ -1216,7 +1302,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"4\n" +
 	"\n" +
 	"EventBatch\x12&\n" +
-	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xcf\r\n" +
+	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xf4\x0f\n" +
 	"\aCluster\x12B\n" +
 	"\tCreateJob\x12\x19.gang.v1.CreateJobRequest\x1a\x1a.gang.v1.CreateJobResponse\x12:\n" +
 	"\vRenewUpload\x12\x13.gang.v1.JobRequest\x1a\x16.google.protobuf.Empty\x12+\n" +
@@ -1239,7 +1325,9 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x12ListRelatedOutputs\x12\".gang.v1.ListRelatedOutputsRequest\x1a#.gang.v1.ListRelatedOutputsResponse\x128\n" +
 	"\tRemoveJob\x12\x13.gang.v1.JobRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\tListHosts\x12\x16.google.protobuf.Empty\x1a\x1a.gang.v1.ListHostsResponse\x120\n" +
-	"\tDrainHost\x12\x14.gang.v1.HostRequest\x1a\r.gang.v1.Host\x122\n" +
+	"\tDrainHost\x12\x14.gang.v1.HostRequest\x1a\r.gang.v1.Host\x12D\n" +
+	"\n" +
+	"StartDrain\x12\x1a.gang.v1.StartDrainRequest\x1a\x1a.gang.v1.ListHostsResponse\x122\n" +
 	"\vUndrainHost\x12\x14.gang.v1.HostRequest\x1a\r.gang.v1.Host\x12:\n" +
 	"\n" +
 	"RemoveHost\x12\x14.gang.v1.HostRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
@@ -1247,7 +1335,11 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"ListLimits\x12\x16.google.protobuf.Empty\x1a\x1b.gang.v1.ListLimitsResponse\x124\n" +
 	"\tSetLimits\x12\x0f.gang.v1.Limits\x1a\x16.google.protobuf.Empty\x12=\n" +
 	"\fRemoveLimits\x12\x15.gang.v1.LimitSubject\x1a\x16.google.protobuf.Empty\x12?\n" +
-	"\bGetUsage\x12\x18.gang.v1.GetUsageRequest\x1a\x19.gang.v1.GetUsageResponse\x12?\n" +
+	"\bGetUsage\x12\x18.gang.v1.GetUsageRequest\x1a\x19.gang.v1.GetUsageResponse\x12E\n" +
+	"\fListManagers\x12\x16.google.protobuf.Empty\x1a\x1d.gang.v1.ListManagersResponse\x12G\n" +
+	"\n" +
+	"AddManager\x12\x1a.gang.v1.AddManagerRequest\x1a\x1d.gang.v1.ListManagersResponse\x12M\n" +
+	"\rRemoveManager\x12\x1d.gang.v1.RemoveManagerRequest\x1a\x1d.gang.v1.ListManagersResponse\x12?\n" +
 	"\n" +
 	"ListEvents\x12\x1a.gang.v1.ListEventsRequest\x1a\x13.gang.v1.EventBatch0\x01\x129\n" +
 	"\rExportRecords\x12\x16.google.protobuf.Empty\x1a\x0e.gang.v1.Chunk0\x01\x12?\n" +
@@ -1265,7 +1357,7 @@ func file_api_gangpb_cluster_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_cluster_proto_rawDescData
 }
 
-var file_api_gangpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_gangpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_gangpb_cluster_proto_goTypes = []any{
 	(*ConfirmOutputRequest)(nil),       // 0: gang.v1.ConfirmOutputRequest
 	(*ClientPublication)(nil),          // 1: gang.v1.ClientPublication
@@ -1281,112 +1373,126 @@ var file_api_gangpb_cluster_proto_goTypes = []any{
 	(*MigrateRankRequest)(nil),         // 11: gang.v1.MigrateRankRequest
 	(*SignalJobRequest)(nil),           // 12: gang.v1.SignalJobRequest
 	(*HostRequest)(nil),                // 13: gang.v1.HostRequest
-	(*ListHostsResponse)(nil),          // 14: gang.v1.ListHostsResponse
-	(*ListEventsRequest)(nil),          // 15: gang.v1.ListEventsRequest
-	(*EventBatch)(nil),                 // 16: gang.v1.EventBatch
-	(*timestamppb.Timestamp)(nil),      // 17: google.protobuf.Timestamp
-	(*Job)(nil),                        // 18: gang.v1.Job
-	(*JobSpec)(nil),                    // 19: gang.v1.JobSpec
-	(JobState)(0),                      // 20: gang.v1.JobState
-	(*durationpb.Duration)(nil),        // 21: google.protobuf.Duration
-	(*DirectoryIdentity)(nil),          // 22: gang.v1.DirectoryIdentity
-	(SignalTarget)(0),                  // 23: gang.v1.SignalTarget
-	(*Host)(nil),                       // 24: gang.v1.Host
-	(*Event)(nil),                      // 25: gang.v1.Event
-	(*ListJobSummariesRequest)(nil),    // 26: gang.v1.ListJobSummariesRequest
-	(*emptypb.Empty)(nil),              // 27: google.protobuf.Empty
-	(*Limits)(nil),                     // 28: gang.v1.Limits
-	(*LimitSubject)(nil),               // 29: gang.v1.LimitSubject
-	(*GetUsageRequest)(nil),            // 30: gang.v1.GetUsageRequest
-	(*ListJobSummariesResponse)(nil),   // 31: gang.v1.ListJobSummariesResponse
-	(*ListLimitsResponse)(nil),         // 32: gang.v1.ListLimitsResponse
-	(*GetUsageResponse)(nil),           // 33: gang.v1.GetUsageResponse
-	(*Chunk)(nil),                      // 34: gang.v1.Chunk
+	(*StartDrainRequest)(nil),          // 14: gang.v1.StartDrainRequest
+	(*ListHostsResponse)(nil),          // 15: gang.v1.ListHostsResponse
+	(*ListEventsRequest)(nil),          // 16: gang.v1.ListEventsRequest
+	(*EventBatch)(nil),                 // 17: gang.v1.EventBatch
+	(*timestamppb.Timestamp)(nil),      // 18: google.protobuf.Timestamp
+	(*Job)(nil),                        // 19: gang.v1.Job
+	(*JobSpec)(nil),                    // 20: gang.v1.JobSpec
+	(JobState)(0),                      // 21: gang.v1.JobState
+	(*durationpb.Duration)(nil),        // 22: google.protobuf.Duration
+	(*DirectoryIdentity)(nil),          // 23: gang.v1.DirectoryIdentity
+	(SignalTarget)(0),                  // 24: gang.v1.SignalTarget
+	(*Host)(nil),                       // 25: gang.v1.Host
+	(*Event)(nil),                      // 26: gang.v1.Event
+	(*ListJobSummariesRequest)(nil),    // 27: gang.v1.ListJobSummariesRequest
+	(*emptypb.Empty)(nil),              // 28: google.protobuf.Empty
+	(*Limits)(nil),                     // 29: gang.v1.Limits
+	(*LimitSubject)(nil),               // 30: gang.v1.LimitSubject
+	(*GetUsageRequest)(nil),            // 31: gang.v1.GetUsageRequest
+	(*AddManagerRequest)(nil),          // 32: gang.v1.AddManagerRequest
+	(*RemoveManagerRequest)(nil),       // 33: gang.v1.RemoveManagerRequest
+	(*ListJobSummariesResponse)(nil),   // 34: gang.v1.ListJobSummariesResponse
+	(*ListLimitsResponse)(nil),         // 35: gang.v1.ListLimitsResponse
+	(*GetUsageResponse)(nil),           // 36: gang.v1.GetUsageResponse
+	(*ListManagersResponse)(nil),       // 37: gang.v1.ListManagersResponse
+	(*Chunk)(nil),                      // 38: gang.v1.Chunk
 }
 var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	1,  // 0: gang.v1.ConfirmOutputRequest.publication:type_name -> gang.v1.ClientPublication
-	17, // 1: gang.v1.ClientPublication.requeue_time:type_name -> google.protobuf.Timestamp
-	17, // 2: gang.v1.ClientPublication.cut_time:type_name -> google.protobuf.Timestamp
-	18, // 3: gang.v1.ListRelatedOutputsResponse.earlier_jobs:type_name -> gang.v1.Job
-	18, // 4: gang.v1.ListRelatedOutputsResponse.successors:type_name -> gang.v1.Job
-	19, // 5: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
-	19, // 6: gang.v1.CreateJobRequest.joint_specs:type_name -> gang.v1.JobSpec
-	18, // 7: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
+	18, // 1: gang.v1.ClientPublication.requeue_time:type_name -> google.protobuf.Timestamp
+	18, // 2: gang.v1.ClientPublication.cut_time:type_name -> google.protobuf.Timestamp
+	19, // 3: gang.v1.ListRelatedOutputsResponse.earlier_jobs:type_name -> gang.v1.Job
+	19, // 4: gang.v1.ListRelatedOutputsResponse.successors:type_name -> gang.v1.Job
+	20, // 5: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
+	20, // 6: gang.v1.CreateJobRequest.joint_specs:type_name -> gang.v1.JobSpec
+	19, // 7: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
 	7,  // 8: gang.v1.JobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	20, // 9: gang.v1.InitialJobState.state:type_name -> gang.v1.JobState
-	21, // 10: gang.v1.UpdateJobRequest.time_limit:type_name -> google.protobuf.Duration
-	22, // 11: gang.v1.UpdateJobRequest.output_identities:type_name -> gang.v1.DirectoryIdentity
+	21, // 9: gang.v1.InitialJobState.state:type_name -> gang.v1.JobState
+	22, // 10: gang.v1.UpdateJobRequest.time_limit:type_name -> google.protobuf.Duration
+	23, // 11: gang.v1.UpdateJobRequest.output_identities:type_name -> gang.v1.DirectoryIdentity
 	7,  // 12: gang.v1.UpdateJobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	18, // 13: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
+	19, // 13: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
 	7,  // 14: gang.v1.MigrateRankRequest.initial_state:type_name -> gang.v1.InitialJobState
-	23, // 15: gang.v1.SignalJobRequest.target:type_name -> gang.v1.SignalTarget
+	24, // 15: gang.v1.SignalJobRequest.target:type_name -> gang.v1.SignalTarget
 	7,  // 16: gang.v1.SignalJobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	24, // 17: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
-	17, // 18: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
-	25, // 19: gang.v1.EventBatch.events:type_name -> gang.v1.Event
-	4,  // 20: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
-	6,  // 21: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
-	6,  // 22: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
-	6,  // 23: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
-	9,  // 24: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
-	26, // 25: gang.v1.Cluster.ListJobSummaries:input_type -> gang.v1.ListJobSummariesRequest
-	6,  // 26: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
-	6,  // 27: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
-	8,  // 28: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
-	6,  // 29: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
-	11, // 30: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
-	6,  // 31: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
-	6,  // 32: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
-	6,  // 33: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
-	12, // 34: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
-	0,  // 35: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
-	2,  // 36: gang.v1.Cluster.ListRelatedOutputs:input_type -> gang.v1.ListRelatedOutputsRequest
-	6,  // 37: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
-	27, // 38: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
-	13, // 39: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
-	13, // 40: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
-	13, // 41: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
-	27, // 42: gang.v1.Cluster.ListLimits:input_type -> google.protobuf.Empty
-	28, // 43: gang.v1.Cluster.SetLimits:input_type -> gang.v1.Limits
-	29, // 44: gang.v1.Cluster.RemoveLimits:input_type -> gang.v1.LimitSubject
-	30, // 45: gang.v1.Cluster.GetUsage:input_type -> gang.v1.GetUsageRequest
-	15, // 46: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	27, // 47: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
-	27, // 48: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
-	5,  // 49: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	27, // 50: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
-	18, // 51: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	18, // 52: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	10, // 53: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	31, // 54: gang.v1.Cluster.ListJobSummaries:output_type -> gang.v1.ListJobSummariesResponse
-	18, // 55: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	18, // 56: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
-	18, // 57: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
-	18, // 58: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	18, // 59: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	18, // 60: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	18, // 61: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	18, // 62: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	27, // 63: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	27, // 64: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
-	3,  // 65: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
-	27, // 66: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	14, // 67: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	24, // 68: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	24, // 69: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	27, // 70: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	32, // 71: gang.v1.Cluster.ListLimits:output_type -> gang.v1.ListLimitsResponse
-	27, // 72: gang.v1.Cluster.SetLimits:output_type -> google.protobuf.Empty
-	27, // 73: gang.v1.Cluster.RemoveLimits:output_type -> google.protobuf.Empty
-	33, // 74: gang.v1.Cluster.GetUsage:output_type -> gang.v1.GetUsageResponse
-	16, // 75: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	34, // 76: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
-	27, // 77: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
-	49, // [49:78] is the sub-list for method output_type
-	20, // [20:49] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 17: gang.v1.StartDrainRequest.start_time:type_name -> google.protobuf.Timestamp
+	22, // 18: gang.v1.StartDrainRequest.eviction_timeout:type_name -> google.protobuf.Duration
+	25, // 19: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
+	18, // 20: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
+	26, // 21: gang.v1.EventBatch.events:type_name -> gang.v1.Event
+	4,  // 22: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
+	6,  // 23: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
+	6,  // 24: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
+	6,  // 25: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
+	9,  // 26: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
+	27, // 27: gang.v1.Cluster.ListJobSummaries:input_type -> gang.v1.ListJobSummariesRequest
+	6,  // 28: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
+	6,  // 29: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
+	8,  // 30: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
+	6,  // 31: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
+	11, // 32: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
+	6,  // 33: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
+	6,  // 34: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
+	6,  // 35: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
+	12, // 36: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
+	0,  // 37: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
+	2,  // 38: gang.v1.Cluster.ListRelatedOutputs:input_type -> gang.v1.ListRelatedOutputsRequest
+	6,  // 39: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
+	28, // 40: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
+	13, // 41: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
+	14, // 42: gang.v1.Cluster.StartDrain:input_type -> gang.v1.StartDrainRequest
+	13, // 43: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
+	13, // 44: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
+	28, // 45: gang.v1.Cluster.ListLimits:input_type -> google.protobuf.Empty
+	29, // 46: gang.v1.Cluster.SetLimits:input_type -> gang.v1.Limits
+	30, // 47: gang.v1.Cluster.RemoveLimits:input_type -> gang.v1.LimitSubject
+	31, // 48: gang.v1.Cluster.GetUsage:input_type -> gang.v1.GetUsageRequest
+	28, // 49: gang.v1.Cluster.ListManagers:input_type -> google.protobuf.Empty
+	32, // 50: gang.v1.Cluster.AddManager:input_type -> gang.v1.AddManagerRequest
+	33, // 51: gang.v1.Cluster.RemoveManager:input_type -> gang.v1.RemoveManagerRequest
+	16, // 52: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	28, // 53: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	28, // 54: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	5,  // 55: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	28, // 56: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
+	19, // 57: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	19, // 58: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	10, // 59: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	34, // 60: gang.v1.Cluster.ListJobSummaries:output_type -> gang.v1.ListJobSummariesResponse
+	19, // 61: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	19, // 62: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
+	19, // 63: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
+	19, // 64: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	19, // 65: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	19, // 66: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	19, // 67: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	19, // 68: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	28, // 69: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	28, // 70: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
+	3,  // 71: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
+	28, // 72: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	15, // 73: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	25, // 74: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	15, // 75: gang.v1.Cluster.StartDrain:output_type -> gang.v1.ListHostsResponse
+	25, // 76: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	28, // 77: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	35, // 78: gang.v1.Cluster.ListLimits:output_type -> gang.v1.ListLimitsResponse
+	28, // 79: gang.v1.Cluster.SetLimits:output_type -> google.protobuf.Empty
+	28, // 80: gang.v1.Cluster.RemoveLimits:output_type -> google.protobuf.Empty
+	36, // 81: gang.v1.Cluster.GetUsage:output_type -> gang.v1.GetUsageResponse
+	37, // 82: gang.v1.Cluster.ListManagers:output_type -> gang.v1.ListManagersResponse
+	37, // 83: gang.v1.Cluster.AddManager:output_type -> gang.v1.ListManagersResponse
+	37, // 84: gang.v1.Cluster.RemoveManager:output_type -> gang.v1.ListManagersResponse
+	17, // 85: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	38, // 86: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	28, // 87: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	55, // [55:88] is the sub-list for method output_type
+	22, // [22:55] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_cluster_proto_init() }
@@ -1399,6 +1505,7 @@ func file_api_gangpb_cluster_proto_init() {
 	file_api_gangpb_job_data_proto_init()
 	file_api_gangpb_job_summary_proto_init()
 	file_api_gangpb_limits_proto_init()
+	file_api_gangpb_managers_proto_init()
 	file_api_gangpb_signal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1406,7 +1513,7 @@ func file_api_gangpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_cluster_proto_rawDesc), len(file_api_gangpb_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

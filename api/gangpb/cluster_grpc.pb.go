@@ -40,12 +40,16 @@ const (
 	Cluster_RemoveJob_FullMethodName          = "/gang.v1.Cluster/RemoveJob"
 	Cluster_ListHosts_FullMethodName          = "/gang.v1.Cluster/ListHosts"
 	Cluster_DrainHost_FullMethodName          = "/gang.v1.Cluster/DrainHost"
+	Cluster_StartDrain_FullMethodName         = "/gang.v1.Cluster/StartDrain"
 	Cluster_UndrainHost_FullMethodName        = "/gang.v1.Cluster/UndrainHost"
 	Cluster_RemoveHost_FullMethodName         = "/gang.v1.Cluster/RemoveHost"
 	Cluster_ListLimits_FullMethodName         = "/gang.v1.Cluster/ListLimits"
 	Cluster_SetLimits_FullMethodName          = "/gang.v1.Cluster/SetLimits"
 	Cluster_RemoveLimits_FullMethodName       = "/gang.v1.Cluster/RemoveLimits"
 	Cluster_GetUsage_FullMethodName           = "/gang.v1.Cluster/GetUsage"
+	Cluster_ListManagers_FullMethodName       = "/gang.v1.Cluster/ListManagers"
+	Cluster_AddManager_FullMethodName         = "/gang.v1.Cluster/AddManager"
+	Cluster_RemoveManager_FullMethodName      = "/gang.v1.Cluster/RemoveManager"
 	Cluster_ListEvents_FullMethodName         = "/gang.v1.Cluster/ListEvents"
 	Cluster_ExportRecords_FullMethodName      = "/gang.v1.Cluster/ExportRecords"
 	Cluster_FinishRestore_FullMethodName      = "/gang.v1.Cluster/FinishRestore"
@@ -94,6 +98,9 @@ type ClusterClient interface {
 	ListHosts(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListHostsResponse, error)
 	// DrainHost returns when the host runs no rank and no coordinator, and holds no needed copy.
 	DrainHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*Host, error)
+	// StartDrain starts or schedules the drain of a host or a whole rack, and returns those hosts at once.
+	StartDrain(ctx context.Context, in *StartDrainRequest, opts ...grpc.CallOption) (*ListHostsResponse, error)
+	// UndrainHost also cancels a scheduled drain.
 	UndrainHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*Host, error)
 	// RemoveHost forgets a host that is down, and gives up the copies on its disk.
 	RemoveHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -104,6 +111,11 @@ type ClusterClient interface {
 	RemoveLimits(ctx context.Context, in *LimitSubject, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// GetUsage includes running and removed jobs.
 	GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*GetUsageResponse, error)
+	ListManagers(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListManagersResponse, error)
+	// AddManager admits a manager, and returns when it has caught up and votes. It is for administrators.
+	AddManager(ctx context.Context, in *AddManagerRequest, opts ...grpc.CallOption) (*ListManagersResponse, error)
+	// RemoveManager fails unless a majority of the remaining managers is up. It is for administrators.
+	RemoveManager(ctx context.Context, in *RemoveManagerRequest, opts ...grpc.CallOption) (*ListManagersResponse, error)
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EventBatch], error)
 	// ExportRecords sends the managers' records as of one moment, for a backup. Their encoding is not
 	// part of the API. It is for administrators.
@@ -330,6 +342,16 @@ func (c *clusterClient) DrainHost(ctx context.Context, in *HostRequest, opts ...
 	return out, nil
 }
 
+func (c *clusterClient) StartDrain(ctx context.Context, in *StartDrainRequest, opts ...grpc.CallOption) (*ListHostsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListHostsResponse)
+	err := c.cc.Invoke(ctx, Cluster_StartDrain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) UndrainHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*Host, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Host)
@@ -384,6 +406,36 @@ func (c *clusterClient) GetUsage(ctx context.Context, in *GetUsageRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetUsageResponse)
 	err := c.cc.Invoke(ctx, Cluster_GetUsage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) ListManagers(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListManagersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListManagersResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListManagers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) AddManager(ctx context.Context, in *AddManagerRequest, opts ...grpc.CallOption) (*ListManagersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListManagersResponse)
+	err := c.cc.Invoke(ctx, Cluster_AddManager_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RemoveManager(ctx context.Context, in *RemoveManagerRequest, opts ...grpc.CallOption) (*ListManagersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListManagersResponse)
+	err := c.cc.Invoke(ctx, Cluster_RemoveManager_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -481,6 +533,9 @@ type ClusterServer interface {
 	ListHosts(context.Context, *emptypb.Empty) (*ListHostsResponse, error)
 	// DrainHost returns when the host runs no rank and no coordinator, and holds no needed copy.
 	DrainHost(context.Context, *HostRequest) (*Host, error)
+	// StartDrain starts or schedules the drain of a host or a whole rack, and returns those hosts at once.
+	StartDrain(context.Context, *StartDrainRequest) (*ListHostsResponse, error)
+	// UndrainHost also cancels a scheduled drain.
 	UndrainHost(context.Context, *HostRequest) (*Host, error)
 	// RemoveHost forgets a host that is down, and gives up the copies on its disk.
 	RemoveHost(context.Context, *HostRequest) (*emptypb.Empty, error)
@@ -491,6 +546,11 @@ type ClusterServer interface {
 	RemoveLimits(context.Context, *LimitSubject) (*emptypb.Empty, error)
 	// GetUsage includes running and removed jobs.
 	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
+	ListManagers(context.Context, *emptypb.Empty) (*ListManagersResponse, error)
+	// AddManager admits a manager, and returns when it has caught up and votes. It is for administrators.
+	AddManager(context.Context, *AddManagerRequest) (*ListManagersResponse, error)
+	// RemoveManager fails unless a majority of the remaining managers is up. It is for administrators.
+	RemoveManager(context.Context, *RemoveManagerRequest) (*ListManagersResponse, error)
 	ListEvents(*ListEventsRequest, grpc.ServerStreamingServer[EventBatch]) error
 	// ExportRecords sends the managers' records as of one moment, for a backup. Their encoding is not
 	// part of the API. It is for administrators.
@@ -568,6 +628,9 @@ func (UnimplementedClusterServer) ListHosts(context.Context, *emptypb.Empty) (*L
 func (UnimplementedClusterServer) DrainHost(context.Context, *HostRequest) (*Host, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainHost not implemented")
 }
+func (UnimplementedClusterServer) StartDrain(context.Context, *StartDrainRequest) (*ListHostsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartDrain not implemented")
+}
 func (UnimplementedClusterServer) UndrainHost(context.Context, *HostRequest) (*Host, error) {
 	return nil, status.Error(codes.Unimplemented, "method UndrainHost not implemented")
 }
@@ -585,6 +648,15 @@ func (UnimplementedClusterServer) RemoveLimits(context.Context, *LimitSubject) (
 }
 func (UnimplementedClusterServer) GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetUsage not implemented")
+}
+func (UnimplementedClusterServer) ListManagers(context.Context, *emptypb.Empty) (*ListManagersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListManagers not implemented")
+}
+func (UnimplementedClusterServer) AddManager(context.Context, *AddManagerRequest) (*ListManagersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddManager not implemented")
+}
+func (UnimplementedClusterServer) RemoveManager(context.Context, *RemoveManagerRequest) (*ListManagersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveManager not implemented")
 }
 func (UnimplementedClusterServer) ListEvents(*ListEventsRequest, grpc.ServerStreamingServer[EventBatch]) error {
 	return status.Error(codes.Unimplemented, "method ListEvents not implemented")
@@ -969,6 +1041,24 @@ func _Cluster_DrainHost_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_StartDrain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartDrainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).StartDrain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_StartDrain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).StartDrain(ctx, req.(*StartDrainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_UndrainHost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(HostRequest)
 	if err := dec(in); err != nil {
@@ -1073,6 +1163,60 @@ func _Cluster_GetUsage_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).GetUsage(ctx, req.(*GetUsageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_ListManagers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListManagers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListManagers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListManagers(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_AddManager_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddManagerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).AddManager(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_AddManager_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).AddManager(ctx, req.(*AddManagerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_RemoveManager_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveManagerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RemoveManager(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RemoveManager_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RemoveManager(ctx, req.(*RemoveManagerRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1201,6 +1345,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Cluster_DrainHost_Handler,
 		},
 		{
+			MethodName: "StartDrain",
+			Handler:    _Cluster_StartDrain_Handler,
+		},
+		{
 			MethodName: "UndrainHost",
 			Handler:    _Cluster_UndrainHost_Handler,
 		},
@@ -1223,6 +1371,18 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetUsage",
 			Handler:    _Cluster_GetUsage_Handler,
+		},
+		{
+			MethodName: "ListManagers",
+			Handler:    _Cluster_ListManagers_Handler,
+		},
+		{
+			MethodName: "AddManager",
+			Handler:    _Cluster_AddManager_Handler,
+		},
+		{
+			MethodName: "RemoveManager",
+			Handler:    _Cluster_RemoveManager_Handler,
 		},
 		{
 			MethodName: "FinishRestore",

@@ -274,7 +274,9 @@ type DiskRevisions struct {
 	// Identifies the term of the leader that sent them to a host.
 	TermId string `protobuf:"bytes,10,opt,name=term_id,json=termId" json:"term_id,omitempty"`
 	// The highest logical time that a leader has sent, in any lineage. It orders the decisions of original and restored managers.
-	LogicalTime   uint64 `protobuf:"varint,11,opt,name=logical_time,json=logicalTime" json:"logical_time,omitempty"`
+	LogicalTime uint64 `protobuf:"varint,11,opt,name=logical_time,json=logicalTime" json:"logical_time,omitempty"`
+	// The newest that is known in the lineage. It is unset until a manager has been added or removed.
+	ManagerSet    *ManagerSet `protobuf:"bytes,340,opt,name=manager_set,json=managerSet" json:"manager_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *DiskRevisions) GetLogicalTime() uint64 {
 		return x.LogicalTime
 	}
 	return 0
+}
+
+func (x *DiskRevisions) GetManagerSet() *ManagerSet {
+	if x != nil {
+		return x.ManagerSet
+	}
+	return nil
 }
 
 // RecordCopy is a job's record on a host's disk, from which restored managers recover the job.
@@ -2383,7 +2392,7 @@ var File_api_gangpb_control_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_call.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
+	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_call.proto\x1a\x19api/gangpb/managers.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xcf\x06\n" +
@@ -2408,14 +2417,16 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aG\n" +
 	"\x19FailedRecordVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe9\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x02\n" +
 	"\rDiskRevisions\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12D\n" +
 	"\n" +
 	"by_manager\x18\x02 \x03(\v2%.gang.v1.DiskRevisions.ByManagerEntryR\tbyManager\x12\x17\n" +
 	"\aterm_id\x18\n" +
 	" \x01(\tR\x06termId\x12!\n" +
-	"\flogical_time\x18\v \x01(\x04R\vlogicalTime\x1a<\n" +
+	"\flogical_time\x18\v \x01(\x04R\vlogicalTime\x125\n" +
+	"\vmanager_set\x18\xd4\x02 \x01(\v2\x13.gang.v1.ManagerSetR\n" +
+	"managerSet\x1a<\n" +
 	"\x0eByManagerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc2\x01\n" +
@@ -2690,26 +2701,27 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*HostDescription)(nil),          // 39: gang.v1.HostDescription
 	(*HostLoad)(nil),                 // 40: gang.v1.HostLoad
 	(*HostHealth)(nil),               // 41: gang.v1.HostHealth
-	(*Job)(nil),                      // 42: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 43: google.protobuf.Duration
-	(*Revocation)(nil),               // 44: gang.v1.Revocation
-	(*HealthDirective)(nil),          // 45: gang.v1.HealthDirective
-	(*Generation)(nil),               // 46: gang.v1.Generation
-	(*Checkpoint)(nil),               // 47: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 48: gang.v1.JobResult
-	(*Migration)(nil),                // 49: gang.v1.Migration
-	(*Cause)(nil),                    // 50: gang.v1.Cause
-	(*JobCall)(nil),                  // 51: gang.v1.JobCall
-	(*HostAddress)(nil),              // 52: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 53: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 54: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 55: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 56: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 57: google.protobuf.Empty
-	(*MeasureLinkRequest)(nil),       // 58: gang.v1.MeasureLinkRequest
-	(*JobCallResult)(nil),            // 59: gang.v1.JobCallResult
-	(*LinkMeasurement)(nil),          // 60: gang.v1.LinkMeasurement
-	(*Holder)(nil),                   // 61: gang.v1.Holder
+	(*ManagerSet)(nil),               // 42: gang.v1.ManagerSet
+	(*Job)(nil),                      // 43: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 44: google.protobuf.Duration
+	(*Revocation)(nil),               // 45: gang.v1.Revocation
+	(*HealthDirective)(nil),          // 46: gang.v1.HealthDirective
+	(*Generation)(nil),               // 47: gang.v1.Generation
+	(*Checkpoint)(nil),               // 48: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 49: gang.v1.JobResult
+	(*Migration)(nil),                // 50: gang.v1.Migration
+	(*Cause)(nil),                    // 51: gang.v1.Cause
+	(*JobCall)(nil),                  // 52: gang.v1.JobCall
+	(*HostAddress)(nil),              // 53: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 54: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 55: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 56: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 57: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 58: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 59: gang.v1.MeasureLinkRequest
+	(*JobCallResult)(nil),            // 60: gang.v1.JobCallResult
+	(*LinkMeasurement)(nil),          // 61: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 62: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
 	39, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
@@ -2721,118 +2733,119 @@ var file_api_gangpb_control_proto_depIdxs = []int32{
 	34, // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
 	41, // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
 	35, // 8: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	42, // 9: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
-	4,  // 10: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
-	42, // 11: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
-	1,  // 12: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
-	8,  // 13: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
-	3,  // 14: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	43, // 15: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
-	1,  // 16: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	44, // 17: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	43, // 18: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
-	10, // 19: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	45, // 20: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
-	46, // 21: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	9,  // 22: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	46, // 23: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	46, // 24: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	46, // 25: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
-	1,  // 26: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	12, // 27: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	43, // 28: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	43, // 29: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	43, // 30: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
-	13, // 31: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	43, // 32: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	43, // 33: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	43, // 34: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
-	1,  // 35: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	43, // 36: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	43, // 37: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	43, // 38: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	36, // 39: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 40: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	47, // 41: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 42: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	48, // 43: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 44: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	49, // 45: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	49, // 46: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	37, // 47: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
-	1,  // 48: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 49: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	50, // 50: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,  // 51: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
-	51, // 52: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
-	1,  // 53: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	48, // 54: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	46, // 55: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	52, // 56: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 57: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 58: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 59: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	46, // 60: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	53, // 61: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	38, // 62: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	46, // 63: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	42, // 64: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	42, // 65: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	46, // 66: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	15, // 67: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	42, // 68: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	42, // 69: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	54, // 70: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	52, // 71: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	52, // 72: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	52, // 73: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 74: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11, // 75: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14, // 76: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	16, // 77: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	17, // 78: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	19, // 79: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	20, // 80: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	22, // 81: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	23, // 82: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	55, // 83: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,  // 84: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	21, // 85: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
-	56, // 86: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	57, // 87: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	25, // 88: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	58, // 89: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
-	26, // 90: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	27, // 91: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	28, // 92: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	29, // 93: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	30, // 94: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	7,  // 95: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	57, // 96: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	15, // 97: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	57, // 98: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	18, // 99: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	57, // 100: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	57, // 101: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	57, // 102: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	57, // 103: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,  // 104: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	57, // 105: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	59, // 106: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
-	57, // 107: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	24, // 108: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	57, // 109: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	60, // 110: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
-	57, // 111: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	57, // 112: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	61, // 113: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	47, // 114: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	31, // 115: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	95, // [95:116] is the sub-list for method output_type
-	74, // [74:95] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	42, // 9: gang.v1.DiskRevisions.manager_set:type_name -> gang.v1.ManagerSet
+	43, // 10: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	4,  // 11: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
+	43, // 12: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	1,  // 13: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
+	8,  // 14: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
+	3,  // 15: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
+	44, // 16: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	1,  // 17: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
+	45, // 18: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	44, // 19: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	10, // 20: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
+	46, // 21: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
+	47, // 22: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	9,  // 23: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
+	47, // 24: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	47, // 25: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	47, // 26: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	1,  // 27: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	12, // 28: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
+	44, // 29: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	44, // 30: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	44, // 31: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	13, // 32: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
+	44, // 33: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	44, // 34: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	44, // 35: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	1,  // 36: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	44, // 37: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	44, // 38: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	44, // 39: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	36, // 40: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 41: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	48, // 42: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 43: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	49, // 44: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 45: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	50, // 46: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	50, // 47: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	37, // 48: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,  // 49: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 50: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	51, // 51: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,  // 52: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
+	52, // 53: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
+	1,  // 54: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	49, // 55: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	47, // 56: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	53, // 57: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 58: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 59: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 60: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	47, // 61: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	54, // 62: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	38, // 63: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	47, // 64: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	43, // 65: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	43, // 66: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	47, // 67: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	15, // 68: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	43, // 69: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	43, // 70: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	55, // 71: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	53, // 72: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	53, // 73: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	53, // 74: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 75: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11, // 76: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14, // 77: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	16, // 78: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	17, // 79: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	19, // 80: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	20, // 81: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	22, // 82: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	23, // 83: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	56, // 84: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,  // 85: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	21, // 86: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
+	57, // 87: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	58, // 88: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	25, // 89: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	59, // 90: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	26, // 91: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	27, // 92: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	28, // 93: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	29, // 94: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	30, // 95: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	7,  // 96: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	58, // 97: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	15, // 98: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	58, // 99: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	18, // 100: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	58, // 101: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	58, // 102: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	58, // 103: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	58, // 104: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,  // 105: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	58, // 106: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	60, // 107: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
+	58, // 108: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	24, // 109: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	58, // 110: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	61, // 111: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	58, // 112: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	58, // 113: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	62, // 114: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	48, // 115: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	31, // 116: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	96, // [96:117] is the sub-list for method output_type
+	75, // [75:96] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -2846,6 +2859,7 @@ func file_api_gangpb_control_proto_init() {
 	file_api_gangpb_host_health_proto_init()
 	file_api_gangpb_job_proto_init()
 	file_api_gangpb_job_call_proto_init()
+	file_api_gangpb_managers_proto_init()
 	file_api_gangpb_membership_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -9,6 +9,7 @@ package gangpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -110,8 +111,10 @@ type HostDescription struct {
 	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The memory of the commodity zone, or 0 if it is unknown.
 	CommodityMemoryBytes uint64 `protobuf:"varint,280,opt,name=commodity_memory_bytes,json=commodityMemoryBytes,proto3" json:"commodity_memory_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// What JobSpec.constraint refers to. Sorted.
+	Labels        []string `protobuf:"bytes,340,rep,name=labels,proto3" json:"labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostDescription) Reset() {
@@ -254,6 +257,13 @@ func (x *HostDescription) GetCommodityMemoryBytes() uint64 {
 		return x.CommodityMemoryBytes
 	}
 	return 0
+}
+
+func (x *HostDescription) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type Isolation struct {
@@ -490,7 +500,9 @@ type Host struct {
 	CoordinatedJobs []string    `protobuf:"bytes,7,rep,name=coordinated_jobs,json=coordinatedJobs,proto3" json:"coordinated_jobs,omitempty"`
 	Quarantine      *Quarantine `protobuf:"bytes,730,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	// What is known to be wrong with the host, whether or not it is quarantined for that.
-	Faults        []*HostFault `protobuf:"bytes,731,rep,name=faults,proto3" json:"faults,omitempty"`
+	Faults []*HostFault `protobuf:"bytes,731,rep,name=faults,proto3" json:"faults,omitempty"`
+	// Set from the request of a drain until the host is undrained. Before its start_time, the host is in service.
+	Maintenance   *Maintenance `protobuf:"bytes,340,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,11 +600,89 @@ func (x *Host) GetFaults() []*HostFault {
 	return nil
 }
 
+func (x *Host) GetMaintenance() *Maintenance {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
+// Maintenance is an administrator's request to drain a host.
+type Maintenance struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The administrator.
+	User      string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// From this time on, a job that cannot move takes a checkpoint and waits for hosts. Unset means never.
+	EvictionTime  *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=eviction_time,json=evictionTime,proto3" json:"eviction_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Maintenance) Reset() {
+	*x = Maintenance{}
+	mi := &file_api_gangpb_host_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Maintenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Maintenance) ProtoMessage() {}
+
+func (x *Maintenance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_host_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
+func (*Maintenance) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_host_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Maintenance) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Maintenance) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Maintenance) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *Maintenance) GetEvictionTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EvictionTime
+	}
+	return nil
+}
+
 var File_api_gangpb_host_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\"\xee\x04\n" +
+	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x87\x05\n" +
 	"\x0fHostDescription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\aaddress\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\x12\x19\n" +
@@ -611,7 +701,8 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\tisolation\x18\r \x03(\v2\x12.gang.v1.IsolationR\tisolation\x12\x18\n" +
 	"\aversion\x18\x0e \x01(\tR\aversion\x12)\n" +
 	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\x125\n" +
-	"\x16commodity_memory_bytes\x18\x98\x02 \x01(\x04R\x14commodityMemoryBytes\"R\n" +
+	"\x16commodity_memory_bytes\x18\x98\x02 \x01(\x04R\x14commodityMemoryBytes\x12\x17\n" +
+	"\x06labels\x18\xd4\x02 \x03(\tR\x06labels\"R\n" +
 	"\tIsolation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bin_force\x18\x02 \x01(\bR\ainForce\x12\x16\n" +
@@ -631,7 +722,7 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\x11disk_queue_length\x18? \x01(\x01R\x0fdiskQueueLength\x12#\n" +
 	"\rcompute_speed\x18= \x01(\x01R\fcomputeSpeed\x125\n" +
 	"\x17memory_bytes_per_second\x18> \x01(\x01R\x14memoryBytesPerSecond\x12&\n" +
-	"\x0ethrottled_jobs\x18\x98\x02 \x03(\tR\rthrottledJobs\"\xb4\x03\n" +
+	"\x0ethrottled_jobs\x18\x98\x02 \x03(\tR\rthrottledJobs\"\xed\x03\n" +
 	"\x04Host\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gang.v1.HostStateR\x05state\x12%\n" +
@@ -643,7 +734,14 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
 	"quarantine\x12+\n" +
-	"\x06faults\x18\xdb\x05 \x03(\v2\x12.gang.v1.HostFaultR\x06faults*\xb6\x01\n" +
+	"\x06faults\x18\xdb\x05 \x03(\v2\x12.gang.v1.HostFaultR\x06faults\x127\n" +
+	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xb5\x01\n" +
+	"\vMaintenance\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x129\n" +
+	"\n" +
+	"start_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12?\n" +
+	"\reviction_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\fevictionTime*\xb6\x01\n" +
 	"\tHostState\x12\x13\n" +
 	"\x0fHOST_STATE_DOWN\x10\x00\x12\x14\n" +
 	"\x10HOST_STATE_READY\x10\x01\x12\x17\n" +
@@ -666,30 +764,35 @@ func file_api_gangpb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_gangpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_gangpb_host_proto_goTypes = []any{
-	(HostState)(0),          // 0: gang.v1.HostState
-	(*HostDescription)(nil), // 1: gang.v1.HostDescription
-	(*Isolation)(nil),       // 2: gang.v1.Isolation
-	(*HostLoad)(nil),        // 3: gang.v1.HostLoad
-	(*Host)(nil),            // 4: gang.v1.Host
-	(*HostAddress)(nil),     // 5: gang.v1.HostAddress
-	(*Quarantine)(nil),      // 6: gang.v1.Quarantine
-	(*HostFault)(nil),       // 7: gang.v1.HostFault
+	(HostState)(0),                // 0: gang.v1.HostState
+	(*HostDescription)(nil),       // 1: gang.v1.HostDescription
+	(*Isolation)(nil),             // 2: gang.v1.Isolation
+	(*HostLoad)(nil),              // 3: gang.v1.HostLoad
+	(*Host)(nil),                  // 4: gang.v1.Host
+	(*Maintenance)(nil),           // 5: gang.v1.Maintenance
+	(*HostAddress)(nil),           // 6: gang.v1.HostAddress
+	(*Quarantine)(nil),            // 7: gang.v1.Quarantine
+	(*HostFault)(nil),             // 8: gang.v1.HostFault
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_api_gangpb_host_proto_depIdxs = []int32{
-	5, // 0: gang.v1.HostDescription.address:type_name -> gang.v1.HostAddress
-	2, // 1: gang.v1.HostDescription.isolation:type_name -> gang.v1.Isolation
-	1, // 2: gang.v1.Host.description:type_name -> gang.v1.HostDescription
-	0, // 3: gang.v1.Host.state:type_name -> gang.v1.HostState
-	3, // 4: gang.v1.Host.load:type_name -> gang.v1.HostLoad
-	6, // 5: gang.v1.Host.quarantine:type_name -> gang.v1.Quarantine
-	7, // 6: gang.v1.Host.faults:type_name -> gang.v1.HostFault
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6,  // 0: gang.v1.HostDescription.address:type_name -> gang.v1.HostAddress
+	2,  // 1: gang.v1.HostDescription.isolation:type_name -> gang.v1.Isolation
+	1,  // 2: gang.v1.Host.description:type_name -> gang.v1.HostDescription
+	0,  // 3: gang.v1.Host.state:type_name -> gang.v1.HostState
+	3,  // 4: gang.v1.Host.load:type_name -> gang.v1.HostLoad
+	7,  // 5: gang.v1.Host.quarantine:type_name -> gang.v1.Quarantine
+	8,  // 6: gang.v1.Host.faults:type_name -> gang.v1.HostFault
+	5,  // 7: gang.v1.Host.maintenance:type_name -> gang.v1.Maintenance
+	9,  // 8: gang.v1.Maintenance.start_time:type_name -> google.protobuf.Timestamp
+	9,  // 9: gang.v1.Maintenance.eviction_time:type_name -> google.protobuf.Timestamp
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_host_proto_init() }
@@ -705,7 +808,7 @@ func file_api_gangpb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_host_proto_rawDesc), len(file_api_gangpb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

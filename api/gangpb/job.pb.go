@@ -356,7 +356,9 @@ type JobSpec struct {
 	// Batch jobs only: after a fault, the job restarts from its newest checkpoint or its input instead of failing.
 	Requeues bool `protobuf:"varint,283,opt,name=requeues" json:"requeues,omitempty"`
 	// Batch jobs only: host applies to the first start alone.
-	MayLeaveHost  bool `protobuf:"varint,284,opt,name=may_leave_host,json=mayLeaveHost" json:"may_leave_host,omitempty"`
+	MayLeaveHost bool `protobuf:"varint,284,opt,name=may_leave_host,json=mayLeaveHost" json:"may_leave_host,omitempty"`
+	// The labels that every host of the job must have, such as "nvme&(genoa|turin)". Empty permits all hosts.
+	Constraint    string `protobuf:"bytes,340,opt,name=constraint" json:"constraint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +748,13 @@ func (x *JobSpec) GetMayLeaveHost() bool {
 		return x.MayLeaveHost
 	}
 	return false
+}
+
+func (x *JobSpec) GetConstraint() string {
+	if x != nil {
+		return x.Constraint
+	}
+	return ""
 }
 
 // Root is a directory or regular file that is part of a job's state, at its true path.
@@ -2999,7 +3008,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xae\x11\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x11\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -3059,7 +3068,10 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x0fbatch_cpu_count\x18\x99\x02 \x01(\rR\rbatchCpuCount\x12-\n" +
 	"\x12batch_memory_bytes\x18\x9a\x02 \x01(\x04R\x10batchMemoryBytes\x12\x1b\n" +
 	"\brequeues\x18\x9b\x02 \x01(\bR\brequeues\x12%\n" +
-	"\x0emay_leave_host\x18\x9c\x02 \x01(\bR\fmayLeaveHostJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"x\n" +
+	"\x0emay_leave_host\x18\x9c\x02 \x01(\bR\fmayLeaveHost\x12\x1f\n" +
+	"\n" +
+	"constraint\x18\xd4\x02 \x01(\tR\n" +
+	"constraintJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"x\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\ais_file\x18\x02 \x01(\bR\x06isFile\x12\x1f\n" +

@@ -458,8 +458,10 @@ type HostRecord struct {
 	// The instance IDs of agents that ran beside the described one, with the same credentials. The newest is first.
 	DuplicateInstanceIds []string           `protobuf:"bytes,21,rep,name=duplicate_instance_ids,json=duplicateInstanceIds" json:"duplicate_instance_ids,omitempty"`
 	Quarantine           *gangpb.Quarantine `protobuf:"bytes,730,opt,name=quarantine" json:"quarantine,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With DRAIN_NONE, the drain is scheduled. Drains of earlier releases lack it.
+	Maintenance   *gangpb.Maintenance `protobuf:"bytes,340,opt,name=maintenance" json:"maintenance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostRecord) Reset() {
@@ -530,6 +532,13 @@ func (x *HostRecord) GetDuplicateInstanceIds() []string {
 func (x *HostRecord) GetQuarantine() *gangpb.Quarantine {
 	if x != nil {
 		return x.Quarantine
+	}
+	return nil
+}
+
+func (x *HostRecord) GetMaintenance() *gangpb.Maintenance {
+	if x != nil {
+		return x.Maintenance
 	}
 	return nil
 }
@@ -1185,7 +1194,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\x12(\n" +
 	"\x06limits\x18\xd4\x02 \x01(\v2\x0f.gang.v1.LimitsR\x06limits\x12@\n" +
 	"\rusage_records\x18\xd5\x02 \x03(\v2\x1a.gang.state.v1.UsageRecordR\fusageRecords\x12=\n" +
-	"\x0eremoved_limits\x18\xd6\x02 \x01(\v2\x15.gang.v1.LimitSubjectR\rremovedLimits\"\xa3\x02\n" +
+	"\x0eremoved_limits\x18\xd6\x02 \x01(\v2\x15.gang.v1.LimitSubjectR\rremovedLimits\"\xdc\x02\n" +
 	"\n" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
@@ -1195,7 +1204,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x16duplicate_instance_ids\x18\x15 \x03(\tR\x14duplicateInstanceIds\x124\n" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
-	"quarantine\"\xf3\v\n" +
+	"quarantine\x127\n" +
+	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xf3\v\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1290,11 +1300,12 @@ var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(*gangpb.LimitSubject)(nil),    // 15: gang.v1.LimitSubject
 	(*gangpb.HostDescription)(nil), // 16: gang.v1.HostDescription
 	(*gangpb.Quarantine)(nil),      // 17: gang.v1.Quarantine
-	(*gangpb.Job)(nil),             // 18: gang.v1.Job
-	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
-	(*gangpb.StepHistory)(nil),     // 20: gang.v1.StepHistory
-	(*gangpb.Generation)(nil),      // 21: gang.v1.Generation
-	(*gangpb.Usage)(nil),           // 22: gang.v1.Usage
+	(*gangpb.Maintenance)(nil),     // 18: gang.v1.Maintenance
+	(*gangpb.Job)(nil),             // 19: gang.v1.Job
+	(*durationpb.Duration)(nil),    // 20: google.protobuf.Duration
+	(*gangpb.StepHistory)(nil),     // 21: gang.v1.StepHistory
+	(*gangpb.Generation)(nil),      // 22: gang.v1.Generation
+	(*gangpb.Usage)(nil),           // 23: gang.v1.Usage
 }
 var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
@@ -1317,23 +1328,24 @@ var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	16, // 17: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
 	0,  // 18: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
 	17, // 19: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
-	18, // 20: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
-	9,  // 21: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
-	19, // 22: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	14, // 23: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	20, // 24: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
-	21, // 25: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
-	8,  // 26: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
-	14, // 27: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
-	6,  // 28: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
-	22, // 29: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
-	6,  // 30: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
-	14, // 31: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 20: gang.state.v1.HostRecord.maintenance:type_name -> gang.v1.Maintenance
+	19, // 21: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
+	9,  // 22: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
+	20, // 23: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
+	14, // 24: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	21, // 25: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
+	22, // 26: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
+	8,  // 27: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
+	14, // 28: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
+	6,  // 29: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
+	23, // 30: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	6,  // 31: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	14, // 32: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
