@@ -111,6 +111,8 @@ type HostDescription struct {
 	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The memory of the commodity zone, or 0 if it is unknown.
 	CommodityMemoryBytes uint64 `protobuf:"varint,280,opt,name=commodity_memory_bytes,json=commodityMemoryBytes,proto3" json:"commodity_memory_bytes,omitempty"`
+	// The limit for the sum of Checkpoint.input_memory_bytes over the host's batch jobs, or 0 for none.
+	BatchDirectoryBytes uint64 `protobuf:"varint,345,opt,name=batch_directory_bytes,json=batchDirectoryBytes,proto3" json:"batch_directory_bytes,omitempty"`
 	// What JobSpec.constraint refers to. Sorted.
 	Labels        []string `protobuf:"bytes,340,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -255,6 +257,13 @@ func (x *HostDescription) GetProtocolVersion() uint32 {
 func (x *HostDescription) GetCommodityMemoryBytes() uint64 {
 	if x != nil {
 		return x.CommodityMemoryBytes
+	}
+	return 0
+}
+
+func (x *HostDescription) GetBatchDirectoryBytes() uint64 {
+	if x != nil {
+		return x.BatchDirectoryBytes
 	}
 	return 0
 }
@@ -682,7 +691,7 @@ var File_api_gangpb_host_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x87\x05\n" +
+	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\x05\n" +
 	"\x0fHostDescription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\aaddress\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\x12\x19\n" +
@@ -701,7 +710,8 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\tisolation\x18\r \x03(\v2\x12.gang.v1.IsolationR\tisolation\x12\x18\n" +
 	"\aversion\x18\x0e \x01(\tR\aversion\x12)\n" +
 	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\x125\n" +
-	"\x16commodity_memory_bytes\x18\x98\x02 \x01(\x04R\x14commodityMemoryBytes\x12\x17\n" +
+	"\x16commodity_memory_bytes\x18\x98\x02 \x01(\x04R\x14commodityMemoryBytes\x123\n" +
+	"\x15batch_directory_bytes\x18\xd9\x02 \x01(\x04R\x13batchDirectoryBytes\x12\x17\n" +
 	"\x06labels\x18\xd4\x02 \x03(\tR\x06labels\"R\n" +
 	"\tIsolation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +

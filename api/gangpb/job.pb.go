@@ -2269,8 +2269,11 @@ type Checkpoint struct {
 	MayBeStalled bool `protobuf:"varint,295,opt,name=may_be_stalled,json=mayBeStalled" json:"may_be_stalled,omitempty"`
 	// The previous checkpoint has may_be_stalled too, and no MPI call has completed since.
 	ContinuesStall bool `protobuf:"varint,296,opt,name=continues_stall,json=continuesStall" json:"continues_stall,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An estimate of the memory in which an agent holds the entries of the job's input, or 0 if that is negligible.
+	// The leader copies it to later checkpoints.
+	InputMemoryBytes uint64 `protobuf:"varint,340,opt,name=input_memory_bytes,json=inputMemoryBytes" json:"input_memory_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -2413,6 +2416,13 @@ func (x *Checkpoint) GetContinuesStall() bool {
 		return x.ContinuesStall
 	}
 	return false
+}
+
+func (x *Checkpoint) GetInputMemoryBytes() uint64 {
+	if x != nil {
+		return x.InputMemoryBytes
+	}
+	return 0
 }
 
 // SavedImage names an image and the stores that hold a synced, pinned copy of all its blocks.
@@ -3207,7 +3217,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\"\xfa\x05\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\"\xa9\x06\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -3229,7 +3239,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\x12-\n" +
 	"\x12task_failure_count\x18\x98\x02 \x01(\x04R\x10taskFailureCount\x12%\n" +
 	"\x0emay_be_stalled\x18\xa7\x02 \x01(\bR\fmayBeStalled\x12(\n" +
-	"\x0fcontinues_stall\x18\xa8\x02 \x01(\bR\x0econtinuesStall\"\xc0\x01\n" +
+	"\x0fcontinues_stall\x18\xa8\x02 \x01(\bR\x0econtinuesStall\x12-\n" +
+	"\x12input_memory_bytes\x18\xd4\x02 \x01(\x04R\x10inputMemoryBytes\"\xc0\x01\n" +
 	"\n" +
 	"SavedImage\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12)\n" +

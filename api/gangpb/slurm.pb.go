@@ -35,7 +35,17 @@ type SlurmJob struct {
 	// The job also runs after all unfinished jobs of its owner that have its name.
 	IsSingleton bool `protobuf:"varint,6,opt,name=is_singleton,json=isSingleton" json:"is_singleton,omitempty"`
 	// The job is suspended as soon as it is submitted.
-	IsHeld        bool `protobuf:"varint,7,opt,name=is_held,json=isHeld" json:"is_held,omitempty"`
+	IsHeld bool `protobuf:"varint,7,opt,name=is_held,json=isHeld" json:"is_held,omitempty"`
+	// The job fails instead of restarting after a fault, and cannot be requeued.
+	NoRequeue bool `protobuf:"varint,340,opt,name=no_requeue,json=noRequeue" json:"no_requeue,omitempty"`
+	// The ID of the job that this one repeats, with the same script and settings. Once this job's input is saved, it takes that
+	// job's number and dependents, and that job is canceled. In a request, all other fields of the spec are ignored.
+	PreviousRunId string `protobuf:"bytes,341,opt,name=previous_run_id,json=previousRunId" json:"previous_run_id,omitempty"`
+	// Set by the leader: the ID of the job that has replaced this one, and how many runs precede this one.
+	NextRunId    string `protobuf:"bytes,342,opt,name=next_run_id,json=nextRunId" json:"next_run_id,omitempty"`
+	RestartCount uint32 `protobuf:"varint,343,opt,name=restart_count,json=restartCount" json:"restart_count,omitempty"`
+	// The job has no script, and its streams belong to a client.
+	IsFromSrun    bool `protobuf:"varint,344,opt,name=is_from_srun,json=isFromSrun" json:"is_from_srun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +129,41 @@ func (x *SlurmJob) GetIsHeld() bool {
 	return false
 }
 
+func (x *SlurmJob) GetNoRequeue() bool {
+	if x != nil {
+		return x.NoRequeue
+	}
+	return false
+}
+
+func (x *SlurmJob) GetPreviousRunId() string {
+	if x != nil {
+		return x.PreviousRunId
+	}
+	return ""
+}
+
+func (x *SlurmJob) GetNextRunId() string {
+	if x != nil {
+		return x.NextRunId
+	}
+	return ""
+}
+
+func (x *SlurmJob) GetRestartCount() uint32 {
+	if x != nil {
+		return x.RestartCount
+	}
+	return 0
+}
+
+func (x *SlurmJob) GetIsFromSrun() bool {
+	if x != nil {
+		return x.IsFromSrun
+	}
+	return false
+}
+
 // ArrayTask is the position of a job in an array of sbatch.
 type ArrayTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -186,7 +231,7 @@ var File_api_gangpb_slurm_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_slurm_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/gangpb/slurm.proto\x12\agang.v1\"\xdc\x01\n" +
+	"\x16api/gangpb/slurm.proto\x12\agang.v1\"\x8f\x03\n" +
 	"\bSlurmJob\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
@@ -194,7 +239,14 @@ const file_api_gangpb_slurm_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12(\n" +
 	"\x05array\x18\x05 \x01(\v2\x12.gang.v1.ArrayTaskR\x05array\x12!\n" +
 	"\fis_singleton\x18\x06 \x01(\bR\visSingleton\x12\x17\n" +
-	"\ais_held\x18\a \x01(\bR\x06isHeld\"l\n" +
+	"\ais_held\x18\a \x01(\bR\x06isHeld\x12\x1e\n" +
+	"\n" +
+	"no_requeue\x18\xd4\x02 \x01(\bR\tnoRequeue\x12'\n" +
+	"\x0fprevious_run_id\x18\xd5\x02 \x01(\tR\rpreviousRunId\x12\x1f\n" +
+	"\vnext_run_id\x18\xd6\x02 \x01(\tR\tnextRunId\x12$\n" +
+	"\rrestart_count\x18\xd7\x02 \x01(\rR\frestartCount\x12!\n" +
+	"\fis_from_srun\x18\xd8\x02 \x01(\bR\n" +
+	"isFromSrun\"l\n" +
 	"\tArrayTask\x12\x1d\n" +
 	"\n" +
 	"job_number\x18\x01 \x01(\x04R\tjobNumber\x12\x14\n" +

@@ -401,8 +401,10 @@ type Record_Header struct {
 	IsOrdered bool `protobuf:"varint,5,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
 	// Output only: nothing is removed unless an entry needs its path, and no attributes are updated.
 	DefersRemovals bool `protobuf:"varint,6,opt,name=defers_removals,json=defersRemovals,proto3" json:"defers_removals,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of entry records that follow.
+	EntryCount    uint32 `protobuf:"varint,7,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record_Header) Reset() {
@@ -468,6 +470,13 @@ func (x *Record_Header) GetDefersRemovals() bool {
 		return x.DefersRemovals
 	}
 	return false
+}
+
+func (x *Record_Header) GetEntryCount() uint32 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
 }
 
 // Update changes the mode, group or modification time of an input whose contents are unchanged.
@@ -597,7 +606,7 @@ var File_internal_storage_jobfs_jobfspb_transfer_proto protoreflect.FileDescript
 const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"-internal/storage/jobfs/jobfspb/transfer.proto\x12\n" +
-	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\x9f\a\n" +
+	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xc0\a\n" +
 	"\x06Record\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.gang.jobfs.Record.HeaderH\x00R\x06header\x12)\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.gang.jobfs.EntryH\x00R\x05entry\x12-\n" +
@@ -615,7 +624,7 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"superseded\x182 \x01(\v2\x11.gang.jobfs.EntryH\x00R\n" +
 	"superseded\x12%\n" +
 	"\x0econtent_digest\x18\n" +
-	" \x01(\fR\rcontentDigest\x1a\xcb\x01\n" +
+	" \x01(\fR\rcontentDigest\x1a\xec\x01\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\binput_id\x18\x02 \x01(\tR\ainputId\x12\"\n" +
@@ -623,7 +632,9 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"stdin_size\x18\x04 \x01(\x04H\x00R\tstdinSize\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"is_ordered\x18\x05 \x01(\bR\tisOrdered\x12'\n" +
-	"\x0fdefers_removals\x18\x06 \x01(\bR\x0edefersRemovalsB\r\n" +
+	"\x0fdefers_removals\x18\x06 \x01(\bR\x0edefersRemovals\x12\x1f\n" +
+	"\ventry_count\x18\a \x01(\rR\n" +
+	"entryCountB\r\n" +
 	"\v_stdin_sizeJ\x04\b\x03\x10\x04\x1a\x9f\x01\n" +
 	"\x06Update\x12'\n" +
 	"\x05input\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\x05input\x12\x12\n" +
