@@ -122,6 +122,7 @@ func (j *job) runAction(ctx context.Context, action *sequencer.Action, current *
 			m.EndCapture()
 		}
 	case sequencer.ReleaseOperation:
+		current.isCommitted = action.IsCommitted
 		j.releaseOperation(current)
 	default:
 		return j.runStepAction(action, current)

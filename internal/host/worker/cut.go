@@ -51,7 +51,7 @@ func (j *job) beginCapture(current *operation, step *workerpb.Freeze) error {
 // finishCapture closes unused host files only if isAlone, because a migration may be using any.
 func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.Result) error {
 	if j.shared != nil && current.isCut() {
-		current.cleanups = append(current.cleanups, j.shared.discard)
+		current.cleanups = append(current.cleanups, func() { j.releaseSharedSnapshots(current) })
 		if err := j.shared.takeSnapshots(); err != nil {
 			return err
 		}
@@ -94,6 +94,14 @@ func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.R
 		return failure
 	}
 	return err
+}
+
+// releaseSharedSnapshots follows the end of a cut. After an abort, files and messages wait for another.
+func (j *job) releaseSharedSnapshots(current *operation) {
+	if j.shared.discard(); !current.isCommitted {
+		j.shared.files.RecordAbortedCut()
+		wake(j.reportDue)
+	}
 }
 
 func (j *job) saveImages(current *operation, step *workerpb.Save, result *workerpb.Result) error {

@@ -25,6 +25,8 @@ type operation struct {
 	movingRanks []int
 	// omitsRanks is that of workerpb.Freeze.
 	omitsRanks bool
+	// isCommitted is valid in cleanups.
+	isCommitted bool
 	// series holds, by index, the ranks of which the operation takes images.
 	series map[int]*rankSeries
 	// hasScannedForPrestaging is set from the first of the two scans on.

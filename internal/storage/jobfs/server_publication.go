@@ -78,6 +78,9 @@ type publicationState struct {
 	lastClose, lastChange uint64
 	// saved is that of the newest snapshot that was not discarded, and previousSaved that of the one before.
 	saved, previousSaved uint64
+	// publishable is that of the newest snapshot whose cut was not aborted, and previousPublishable that of the one before.
+	// A cut can be aborted after its snapshot has been accepted.
+	publishable, previousPublishable uint64
 	// complete is the highest value of published up to which no change was left out.
 	published, complete uint64
 	// awaited is the highest that a caller of WaitForPublication has needed.
@@ -269,12 +272,19 @@ func (s *Server) GetPublicationDemand() PublicationDemand {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch p := s.publication; {
-	case p.awaited > max(p.saved, p.published):
+	case p.awaited > max(p.publishable, p.published):
 		return DemandAwaited
-	case p.lastChange > p.saved:
+	case p.lastChange > p.publishable:
 		return DemandChanged
 	}
 	return DemandNone
+}
+
+// RecordAbortedCut says that no checkpoint has the newest snapshot, so that its changes need another cut.
+func (s *Server) RecordAbortedCut() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.publication.publishable = s.publication.previousPublishable
 }
 
 // RecordPublication takes the Sequence of the job's newest PublicationResult. isPartial means that a publication has not written some change at its path.

@@ -55,6 +55,7 @@ func (s *Server) Snapshot() (*Snapshot, error) {
 		return nil
 	})
 	s.snapshot, s.publication.saved, s.publication.previousSaved = snapshot, s.tree.lastSequence, s.publication.saved
+	s.publication.publishable, s.publication.previousPublishable = s.tree.lastSequence, s.publication.publishable
 	return snapshot, nil
 }
 

@@ -111,6 +111,8 @@ type Action struct {
 	IsAlone bool
 	// IsBackground says that the operation does not own the ranks, so that none waits for the action.
 	IsBackground bool
+	// IsCommitted says that the operation is the newest cut that has committed, for ReleaseOperation.
+	IsCommitted bool
 
 	task *task
 }

@@ -169,6 +169,8 @@ func (s *Sequencer) prepareAction(action *Action) {
 		s.inheritWorkAtRisk(action.Step.Command.GetReceive())
 	case PlaceRanks:
 		s.setPlacement(action.Step.Command.GetPlace().Job)
+	case ReleaseOperation:
+		action.IsCommitted = o.number == s.savedOperation
 	case AwaitExits:
 		// The ranks get their whole grace period. No restart repeats that work, so P2 does not count it.
 		if s.clock != nil {
