@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -59,7 +60,7 @@ func printEvents(input io.Reader, output io.Writer, allowed []allowedSkip) (skip
 			if e.Test == "" {
 				printPackageEnd(output, e, lines, tests)
 			} else if e.Action == "fail" {
-				fmt.Fprint(output, strings.Join(lines, ""))
+				printFailure(output, lines)
 			} else if e.Action == "skip" && !isAllowed(allowed, name, strings.Join(lines, "")) {
 				skipCount++
 				fmt.Fprintf(output, "unexpected skip: %s\n%s", name, strings.Join(lines, ""))
@@ -67,6 +68,12 @@ func printEvents(input io.Reader, output io.Writer, allowed []allowedSkip) (skip
 		}
 	}
 	return skipCount, nil
+}
+
+// printFailure prints the heading of a failed test, which go test -json has last, before its messages.
+func printFailure(output io.Writer, lines []string) {
+	index := max(slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, "--- FAIL") }), 0)
+	fmt.Fprint(output, strings.Join(slices.Concat(lines[index:], lines[:index]), ""))
 }
 
 // printPackageEnd prints the closing line of a package. After a failure, it first prints the package's other
@@ -77,7 +84,7 @@ func printPackageEnd(output io.Writer, e event, lines []string, unfinishedTests 
 		return
 	}
 	for test, testLines := range unfinishedTests {
-		fmt.Fprintf(output, "--- UNFINISHED: %s\n%s", test, strings.Join(testLines, ""))
+		fmt.Fprintf(output, "--- FAIL: %s (unfinished)\n%s", test, strings.Join(testLines, ""))
 	}
 	fmt.Fprint(output, strings.Join(lines, ""))
 }

@@ -41,10 +41,11 @@ func TestOutputHasFailuresAndClosingLines(t *testing.T) {
 	input := formatEvents(t,
 		event{Action: "output", Test: "TestPass", Output: "hidden\n"}, event{Action: "pass", Test: "TestPass"},
 		event{Action: "output", Output: "PASS\n"}, event{Action: "output", Output: "ok a\n"}, event{Action: "pass"},
-		event{Action: "output", Test: "TestFail", Output: "=== RUN\n"}, event{Action: "output", Test: "TestFail", Output: "wrong\n"}, event{Action: "fail", Test: "TestFail"},
+		event{Action: "output", Test: "TestFail", Output: "=== RUN\n"}, event{Action: "output", Test: "TestFail", Output: "wrong\n"},
+		event{Action: "output", Test: "TestFail", Output: "--- FAIL: TestFail\n"}, event{Action: "fail", Test: "TestFail"},
 		event{Action: "output", Test: "TestHang", Output: "panic\n"}, event{Action: "output", Output: "FAIL a\n"}, event{Action: "fail"})
 	var output strings.Builder
-	const expected = "ok a\nwrong\n--- UNFINISHED: TestHang\npanic\nFAIL a\n"
+	const expected = "ok a\n--- FAIL: TestFail\nwrong\n--- FAIL: TestHang (unfinished)\npanic\nFAIL a\n"
 	if _, err := printEvents(input, &output, nil); err != nil || output.String() != expected {
 		t.Errorf("the output is %q with error %v, expected %q", &output, err, expected)
 	}

@@ -74,7 +74,7 @@ func (s *server) serve(conn *net.TCPConn) {
 
 func (s *server) expectResult(t *testing.T, expected string) {
 	t.Helper()
-	if result := <-s.results; result != expected {
+	if result := testcluster.Receive(t, "the server's result "+expected, s.results); result != expected {
 		t.Errorf("the server saw %q, expected %q", result, expected)
 	}
 }
@@ -191,7 +191,7 @@ func checkLastMessages(t *testing.T, cluster *testcluster.Cluster, flags []strin
 	s.expectResult(t, `report, "running\n"`)
 	testcluster.Must(cluster.Run(ctx, "cancel", "last"))(t)
 	result := job.Wait()
-	s.expectResultOfEndedJob(t, `report, "stopping\n"`)
+	s.expectResult(t, `report, "stopping\n"`)
 	if entries, _ := filepath.Glob(filepath.Join(directory, "*")); !slices.Equal(entries, []string{filepath.Join(directory, "second")}) {
 		t.Errorf("%v: the output directory has %v, expected only the second file; result: %+v", flags, entries, result)
 	}
@@ -199,11 +199,5 @@ func checkLastMessages(t *testing.T, cluster *testcluster.Cluster, flags []strin
 	if result := startScript(`report third failing; exit 3`).Wait(); result.ExitCode != 3 {
 		t.Errorf("%v: got %+v, expected exit code 3", flags, result)
 	}
-	s.expectResultOfEndedJob(t, `report, "failing\n"`)
-}
-
-func (s *server) expectResultOfEndedJob(t *testing.T, expected string) {
-	t.Helper()
-	testcluster.MustSucceed(t, testcluster.WaitUntil(t.Context(), "the server has "+expected, func() (bool, error) { return len(s.results) > 0, nil }))
-	s.expectResult(t, expected)
+	s.expectResult(t, `report, "failing\n"`)
 }

@@ -27,6 +27,8 @@ const (
 	mainPackage  = "github.com/gang-cluster/gang/cmd/gang"
 	pollInterval = 50 * time.Millisecond
 	downTimeout  = 2 * time.Minute
+	// maxQuotedLineCount bounds the command output that an error quotes.
+	maxQuotedLineCount = 30
 )
 
 // Options describe a cluster. A zero value selects the default of `gang up`.
@@ -163,7 +165,11 @@ func (c *Cluster) SignalNode(node string, signal syscall.Signal) error {
 
 // KillNode kills a manager, or an agent and thereby its VMs, and returns when it has exited.
 func (c *Cluster) KillNode(ctx context.Context, node string) error {
-	if err := c.SignalNode(node, syscall.SIGKILL); err != nil {
+	return c.endNode(ctx, node, syscall.SIGKILL)
+}
+
+func (c *Cluster) endNode(ctx context.Context, node string, signal syscall.Signal) error {
+	if err := c.SignalNode(node, signal); err != nil {
 		return err
 	}
 	return WaitUntil(ctx, node+" has exited", func() (bool, error) {
@@ -174,27 +180,29 @@ func (c *Cluster) KillNode(ctx context.Context, node string) error {
 
 // SaveLogs copies each node's log to directory/NODE.log.
 func (c *Cluster) SaveLogs(directory string) error {
-	paths, err := filepath.Glob(filepath.Join(c.Directory, "*", "node.log"))
-	err = errors.Join(err, os.MkdirAll(directory, 0o755))
-	for _, path := range paths {
+	err := os.MkdirAll(directory, 0o755)
+	for _, path := range c.listLogPaths() {
 		contents, readErr := os.ReadFile(path)
-		err = errors.Join(err, readErr, os.WriteFile(filepath.Join(directory, filepath.Base(filepath.Dir(path))+".log"), contents, 0o644))
+		err = errors.Join(err, readErr, os.WriteFile(filepath.Join(directory, getLogNode(path)+".log"), contents, 0o644))
 	}
 	return err
 }
 
-// WaitUntil polls check until it returns true or an error, or ctx ends. condition completes the
-// phrase "wait until" in the error.
+// WaitUntil polls check until it returns true or an error, or ctx or the timeout of a test's wait ends. condition
+// completes the phrase "wait until" in the error.
 func WaitUntil(ctx context.Context, condition string, check func() (bool, error)) error {
+	ctx, cancel := limitWait(ctx)
+	defer cancel()
 	if err := retry.Poll(ctx, pollInterval, check); err != nil {
+		if cause := context.Cause(ctx); errors.Is(cause, ErrWaitTimeout) {
+			err = cause
+		}
 		return fmt.Errorf("wait until %s: %w", condition, err)
 	}
 	return nil
 }
 
-// getLastLines bounds the command output that an error quotes.
-func getLastLines(text string) string {
-	const maxLineCount = 30
+func getLastLines(text string, maxLineCount int) string {
 	lines := strings.Split(strings.TrimSpace(text), "\n")
 	return strings.Join(lines[max(0, len(lines)-maxLineCount):], "\n")
 }

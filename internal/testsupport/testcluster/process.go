@@ -127,9 +127,22 @@ func (p *Process) HasExited() bool {
 	}
 }
 
-// Wait returns when the process has exited. It may be called repeatedly.
+// Wait returns when the process has exited. It may be called repeatedly. At the timeout of a test's wait,
+// it kills the process and appends the reason to its standard error.
 func (p *Process) Wait() Result {
-	<-p.done
+	ctx, cancel := limitWait(context.Background())
+	defer cancel()
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+		fmt.Fprintf(&p.stderr, "\nwait for the exit of %s: %v\n", p.command, context.Cause(ctx))
+		_ = p.Signal(os.Kill) // It may have exited, while a child holds its output open.
+		select {
+		case <-p.done:
+		case <-time.After(2 * terminateTimeout):
+			panic(p.GetStderr())
+		}
+	}
 	return Result{Stdout: p.GetStdout(), Stderr: p.GetStderr(), ExitCode: p.command.ProcessState.ExitCode()}
 }
 
@@ -137,14 +150,14 @@ func (p *Process) Wait() Result {
 func (p *Process) WaitForSuccess() (Result, error) {
 	result := p.Wait()
 	if p.waitErr != nil {
-		return result, fmt.Errorf("%s: %w\n%s", p.command, p.waitErr, getLastLines(result.Stderr))
+		return result, fmt.Errorf("%s: %w\n%s", p.command, p.waitErr, getLastLines(result.Stderr, maxQuotedLineCount))
 	}
 	return result, nil
 }
 
 // WaitForStdout returns when the standard output contains text, and fails if the process exits first.
 func (p *Process) WaitForStdout(ctx context.Context, text string) error {
-	return WaitUntil(ctx, fmt.Sprintf("stdout contains %q", text), func() (bool, error) {
+	err := WaitUntil(ctx, fmt.Sprintf("stdout contains %q", text), func() (bool, error) {
 		hasExited := p.HasExited()
 		isFound := strings.Contains(p.GetStdout(), text)
 		if hasExited && !isFound {
@@ -153,4 +166,8 @@ func (p *Process) WaitForStdout(ctx context.Context, text string) error {
 		}
 		return isFound, nil
 	})
+	if errors.Is(err, ErrWaitTimeout) {
+		return fmt.Errorf("%w; the output ends with:\n%s", err, getLastLines(p.GetStdout()+p.GetStderr(), maxQuotedLineCount))
+	}
+	return err
 }

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,11 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	eventDumpTimeout = 5 * time.Second
-	// A killed agent is found at once, whatever the timeout. Only a test that pauses one needs a shorter one.
-	testFailureTimeout = time.Minute
-)
+// A killed agent is found at once, whatever the timeout. Only a test that pauses one needs a shorter one.
+const testFailureTimeout = time.Minute
 
 // binaryDirectory holds the binary that the tests of one package share. RunTests sets it.
 var binaryDirectory string
@@ -49,7 +44,12 @@ func RunTests(m *testing.M) int {
 			signal.Notify(make(chan os.Signal, 1), number)
 		}
 	}
-	return m.Run()
+	exitCode := m.Run()
+	if exitCode == 0 && hasWaitTimedOut.Load() {
+		fmt.Fprintf(os.Stderr, "FAIL: a wait has taken more than %v, although its test has passed\n", getWaitTimeout())
+		return 1
+	}
+	return exitCode
 }
 
 // GetTestBinary returns the executable that New uses by default.
@@ -60,7 +60,7 @@ func GetSharedDirectory() string { return binaryDirectory }
 
 // New starts a cluster that stops when the test ends, or skips the test under -short or if the
 // user lacks privileges. The binary is $GANG_TEST_BINARY, or else built once. A failed test keeps
-// the events and node logs, and prints their directory. No host may fail unless the test signals a node.
+// the events and node logs, and prints their ends. No host may fail unless the test signals a node.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	if testing.Short() {
@@ -80,8 +80,9 @@ func New(t testing.TB, options Options) *Cluster {
 		t.Fatal(err)
 	}
 	c.forbidsHostFailures.Store(options.FailureTimeout == testFailureTimeout)
+	stopReport := c.reportBeforePackageTimeout(t)
 	t.Cleanup(func() {
-		if t.Failed() {
+		if stopReport(); t.Failed() {
 			c.keepEvidence(t)
 		}
 		if err := c.Down(); err != nil {
@@ -89,19 +90,6 @@ func New(t testing.TB, options Options) *Cluster {
 		}
 	})
 	return c
-}
-
-func (c *Cluster) keepEvidence(t testing.TB) {
-	directory, err := os.MkdirTemp("", "gang-failed-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
-	if err != nil {
-		t.Error(err)
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), eventDumpTimeout)
-	defer cancel()
-	events, eventsErr := c.Run(ctx, "events")
-	err = errors.Join(eventsErr, os.WriteFile(filepath.Join(directory, "events.txt"), []byte(events), 0o644), c.SaveLogs(directory))
-	t.Logf("events and node logs are in %s (error: %v); the last events:\n%s", directory, err, getLastLines(events))
 }
 
 // Must fails the test if err is set, and otherwise returns value: Must(c.ListHosts(ctx))(t).
