@@ -53,6 +53,12 @@ const (
 	// EventLeaderResigned is recorded by a leader that hears few hosts. It has the label manager.
 	EventLeaderResigned = "leader_resigned"
 
+	EventHostDrainScheduled = "host_drain_scheduled"
+	EventHostDraining       = "host_draining"
+	// EventManagerAdded and EventManagerRemoved have the label manager.
+	EventManagerAdded   = "manager_added"
+	EventManagerRemoved = "manager_removed"
+
 	// EventHostQuarantined and EventHostReleased have the label fault.
 	EventHostQuarantined = "host_quarantined"
 	EventHostReleased    = "host_released"

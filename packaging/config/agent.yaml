@@ -16,6 +16,9 @@ join_token_file: /etc/gang/token
 # The two copies of a checkpoint go to different racks.
 #rack: r12
 
+# What jobs select this host by, with --constraint.
+#labels: [nvme, cpu=genoa]
+
 # A shell command whose failure quarantines the host, with its output as the reason.
 #health_check: mountpoint -q /data
 #health_check_interval: 10s

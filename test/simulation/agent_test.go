@@ -30,6 +30,8 @@ type host struct {
 	node
 	store        *imageStore
 	lacksStaging bool
+	rack         string
+	labels       []string
 	condition    hostCondition
 	// lacksManagersUntil is the time until which a new leader does not reach the host either.
 	lacksManagersUntil time.Duration
@@ -130,7 +132,7 @@ func (a *agent) openSession() {
 	report := &gangpb.HostReport{Health: a.buildHealth(), Load: a.getLoad(), StoredJobs: &gangpb.StoredJobs{JobIds: open.jobIDs}, Description: &gangpb.HostDescription{
 		ProtocolVersion: gangpb.ClusterProtocolVersion,
 		Name:            a.host.name, Address: &gangpb.HostAddress{Control: a.host.name}, StoreId: open.storeID, InstanceId: a.instanceID,
-		ReservedCpuCount: uint32(a.slotsPerHost), ReservedMemoryBytes: 1 << 40,
+		ReservedCpuCount: uint32(a.slotsPerHost), ReservedMemoryBytes: 1 << 40, Rack: a.host.rack, Labels: a.host.labels,
 	}}
 	open.send(&a.host.node, t.process, func() {
 		t.apply(func() {

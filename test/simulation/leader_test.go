@@ -115,12 +115,14 @@ func (s *simulation) storeChanges(changes []*statepb.Change) {
 			}
 		}
 		if record := change.GetHost(); record != nil {
+			s.checkDrainStart(record)
 			s.stored.hosts[record.GetDescription().GetName()] = record
 		}
 		if record := change.GetJob(); record != nil {
 			j := s.findJob(record.GetJob().GetSpec().GetName())
 			s.stored.jobs[record.GetJob().GetId()], j.id = record, record.GetJob().GetId()
 			s.checkTransition(j, record.GetJob())
+			s.checkSelectedHosts(j, record.GetJob())
 			j.stored = record.GetJob()
 		}
 		s.checkReservedCapacity()

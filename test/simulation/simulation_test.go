@@ -29,6 +29,8 @@ type job struct {
 	rankCount, stepCount int
 	interval             time.Duration
 	hashes               [][]uint64
+	// requiredLabel is its constraint, or "".
+	requiredLabel string
 	// stored is the record in etcd, and committed its checkpoint as it was committed.
 	stored                  *gangpb.Job
 	committed               *gangpb.Checkpoint

@@ -254,7 +254,7 @@ func (a *agent) getAdvertisedAddress(listening net.Addr) string {
 
 func (a *agent) describeHost() error {
 	a.description = &gangpb.HostDescription{
-		Name: a.config.Name, Rack: a.config.Rack, Version: a.config.Version, ProtocolVersion: gangpb.ClusterProtocolVersion,
+		Name: a.config.Name, Rack: a.config.Rack, Labels: a.config.Labels, Version: a.config.Version, ProtocolVersion: gangpb.ClusterProtocolVersion,
 		Address: &gangpb.HostAddress{
 			Control: a.getAdvertisedAddress(a.mux.Addr()),
 			Stream:  a.getAdvertisedAddress(a.streams.Addr()),

@@ -15,6 +15,7 @@ import (
 type Config struct {
 	Name          string
 	Rack          string
+	Labels        []string
 	DataDirectory string
 	Credentials   *pki.Credentials
 	Managers      []string

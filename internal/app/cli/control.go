@@ -38,24 +38,9 @@ func (a *application) newJobControlCommands() []*cobra.Command {
 }
 
 func (a *application) newHostControlCommands() []*cobra.Command {
-	describeHost := func(host *gangpb.Host, err error) (string, error) {
-		return fmt.Sprintf("host %s is %s", host.GetDescription().GetName(), host.GetState().FormatName()), err
-	}
 	return []*cobra.Command{
-		a.newOperationCommand(operation{
-			use: "drain HOST", summary: "Move all ranks and checkpoint copies off a host",
-			// Otherwise ranks could move to a host that is drained next.
-			isConcurrent: true,
-			perform: func(ctx context.Context, cluster *client.Client, host string) (string, error) {
-				return describeHost(cluster.DrainHost(ctx, &gangpb.HostRequest{Host: host}))
-			},
-		}),
-		a.newOperationCommand(operation{
-			use: "undrain HOST", summary: "Let a drained or quarantined host take work again",
-			perform: func(ctx context.Context, cluster *client.Client, host string) (string, error) {
-				return describeHost(cluster.UndrainHost(ctx, &gangpb.HostRequest{Host: host}))
-			},
-		}),
+		a.newDrainCommand(),
+		a.newUndrainCommand(),
 		a.newOperationCommand(operation{
 			use: "remove-host HOST", summary: "Forget a host that is down",
 			perform: func(ctx context.Context, cluster *client.Client, host string) (string, error) {

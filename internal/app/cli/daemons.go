@@ -64,6 +64,7 @@ func (a *application) newAgentCommand() *cobra.Command {
 	flags.StringVar(&agent.StreamListenAddress, "stream-listen", ":7411", "`address` for streams between ranks")
 	flags.StringVar(&agent.AdvertiseHost, "advertise-host", "", "`host` at which others reach this agent (default: the address that routes to the managers)")
 	flags.StringVar(&agent.Rack, "rack", "", "failure domain; copies of a checkpoint go to different racks")
+	flags.StringSliceVar(&agent.Labels, "labels", nil, "`labels` by which a job's --constraint selects this host, such as nvme,cpu=genoa")
 	flags.Var(&agent.CPUs, "cpus", "CPUs of this host, such as 0-15 (default: all that the agent may run on)")
 	flags.Var(&agent.ReservedCPUCount, "reserved-cpus", "CPUs of the reserved zone (default: three quarters)")
 	flags.Var(&agent.ReservedMemory, "reserved-memory", "memory for ranks (default: half of the machine's)")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/hostlist"
 )
 
 const (
@@ -32,7 +33,7 @@ func (a *application) newHostsCommand() *cobra.Command {
 		Long: "List hosts. CPUS and MEMORY are the used and total reserved zone. NOISE is the share of it that other work\n" +
 			"takes. COMMODITY is the share of its capacity that the commodity zone may use. ISOLATION counts the\n" +
 			"mechanisms in force, which --json and `gang doctor` name. COORDINATES lists the jobs whose\n" +
-			"coordinator and job directory are on the host. The faults of hosts follow the table.",
+			"coordinator and job directory are on the host. Labels, drains and faults follow the table.",
 		Example: "  gang hosts\n  gang hosts --json",
 		Args:    expectArguments(),
 	}
@@ -49,6 +50,7 @@ type hostView struct {
 	Reserved             reservedView    `json:"reserved"`
 	Address              string          `json:"address"`
 	Rack                 string          `json:"rack"`
+	Labels               []string        `json:"labels"`
 	CPUClass             string          `json:"cpu_class"`
 	Version              string          `json:"version"`
 	Noise                float64         `json:"noise"`
@@ -64,6 +66,8 @@ type hostView struct {
 	// Quarantine is nil unless the host is quarantined. Faults also has those that quarantine no host.
 	Quarantine *quarantineView `json:"quarantine"`
 	Faults     []faultView     `json:"faults"`
+	// Maintenance is nil unless a drain has been requested.
+	Maintenance *maintenanceView `json:"maintenance"`
 }
 
 type faultView struct {
@@ -108,6 +112,8 @@ func newHostView(host *gangpb.Host) hostView {
 		},
 		Address:              description.GetAddress().GetControl(),
 		Rack:                 description.GetRack(),
+		Labels:               append([]string{}, description.GetLabels()...),
+		Maintenance:          newMaintenanceView(host.GetMaintenance()),
 		CPUClass:             description.GetCpuClass(),
 		Version:              description.GetVersion(),
 		Noise:                load.GetNoise(),
@@ -165,12 +171,38 @@ func (hosts hostListView) writeText(output io.Writer, hasHeader bool) error {
 		return err
 	}
 	notes := newTable(output)
+	for _, note := range slices.Concat(hosts.groupNotes(hostView.describeLabels), hosts.groupNotes(hostView.describeMaintenance)) {
+		notes.addRow(note)
+	}
 	for _, v := range hosts {
 		if note := v.describeFault(); note != "" {
 			notes.addRow(note)
 		}
 	}
 	return notes.flush()
+}
+
+// groupNotes returns a line for each distinct result of describe, except "", with the hosts that have it.
+func (hosts hostListView) groupNotes(describe func(hostView) string) (notes []string) {
+	namesByNote := map[string][]string{}
+	for _, v := range hosts {
+		if note := describe(v); note != "" {
+			if namesByNote[note] = append(namesByNote[note], v.Name); len(namesByNote[note]) == 1 {
+				notes = append(notes, note)
+			}
+		}
+	}
+	for index, note := range notes {
+		notes[index] = "Host " + hostlist.Compress(namesByNote[note]) + ": " + note
+	}
+	return notes
+}
+
+func (v hostView) describeLabels() string {
+	if len(v.Labels) == 0 {
+		return ""
+	}
+	return "labels " + strings.Join(v.Labels, ",")
 }
 
 // describeFault returns a sentence, or "" for a host with no fault.

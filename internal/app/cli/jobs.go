@@ -362,6 +362,7 @@ func addSpecFields(fields table, spec *gangpb.JobSpec) {
 		fields.addField("Input", spec.GetWorkingDirectory())
 		fields.addField("Output", spec.GetOutputDirectory())
 	}
+	fields.addField("Constraint", spec.GetConstraint())
 	fields.addField("Mounts", shellquote.Join(spec.GetMounts()...))
 	if spec.GetTimeLimit() != nil {
 		fields.addField("Time limit", spec.GetTimeLimit().AsDuration().String())

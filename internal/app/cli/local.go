@@ -60,6 +60,8 @@ func (a *application) newUpCommand() *cobra.Command {
 	flags.Var(&options.ReservedCPUCount, "reserved-cpus", "CPUs of each host's reserved zone (default: three quarters, or 4 shared)")
 	flags.Var(&options.ReservedMemory, "reserved-memory", "memory for the ranks of each host (default: at least 1 GiB per reserved CPU)")
 	addAgentStorageFlags(flags, &options.StagingMemory, &options.StorageBandwidth)
+	flags.StringSliceVar(&options.Labels, "labels", nil, "`labels` for --constraint: LABEL for all hosts, or HOST:LABEL for one")
+	flags.Var(&options.RackCount, "racks", "number of racks, named from rack-0, to which the hosts belong in turn (default: none)")
 	addNeighborCgroupsFlag(flags, &options.NeighborCgroups)
 	addHealthCheckFlags(flags, &options.HealthCheck, &options.HealthCheckInterval)
 	flags.Var(&options.FailureTimeout, "failure-timeout", "silence after which a host is suspected (default 3s)")

@@ -18,7 +18,9 @@ type operation struct {
 	// use is the command's name, followed by JOB or HOST.
 	use, summary string
 	isConcurrent bool
-	perform      func(ctx context.Context, cluster *client.Client, argument string) (result string, err error)
+	// listArguments replaces the arguments of a command that has none.
+	listArguments func(ctx context.Context, cluster *client.Client) ([]string, error)
+	perform       func(ctx context.Context, cluster *client.Client, argument string) (result string, err error)
 }
 
 func (a *application) newOperationCommand(o operation) *cobra.Command {
@@ -33,7 +35,12 @@ func (a *application) newOperationCommand(o operation) *cobra.Command {
 		Example:           "  gang " + name + " " + example,
 		Args:              expectSomeArguments(argumentName),
 		ValidArgsFunction: complete,
-		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) (err error) {
+			if len(arguments) == 0 {
+				if arguments, err = o.listArguments(ctx, cluster); err != nil {
+					return err
+				}
+			}
 			return a.runOperation(ctx, name, arguments, o.start(ctx, cluster, arguments))
 		}),
 	}

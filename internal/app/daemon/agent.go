@@ -14,6 +14,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/app/agent"
 	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/label"
 	"github.com/gang-cluster/gang/internal/base/pki"
 	"github.com/gang-cluster/gang/internal/base/transport"
 	"github.com/gang-cluster/gang/internal/host/machine"
@@ -28,6 +29,7 @@ const DefaultStopTimeout = 10 * time.Minute
 type Agent struct {
 	Process
 	Rack                string
+	Labels              []string
 	Managers            []string
 	ListenAddress       string
 	StreamListenAddress string
@@ -89,6 +91,7 @@ func (a Agent) Run(ctx context.Context) error {
 			Metrics:               registry,
 			Name:                  a.Name,
 			Rack:                  a.Rack,
+			Labels:                a.Labels,
 			DataDirectory:         a.DataDirectory,
 			Credentials:           credentials,
 			Managers:              a.Managers,
@@ -132,6 +135,9 @@ func (a Agent) removeZones() error {
 }
 
 func (a *Agent) applyDefaults() (err error) {
+	if a.Labels, err = label.Normalize(a.Labels); err != nil {
+		return fmt.Errorf("--labels: %w", err)
+	}
 	if len(a.CPUs) == 0 {
 		if a.CPUs, err = machine.ListCPUs(); err != nil {
 			return err

@@ -107,7 +107,7 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 	if err := checkOutputDirectory(spec.OutputDirectory); err != nil {
 		return err
 	}
-	spec.OutboundDestinations = job.OutboundDestinations
+	spec.OutboundDestinations, spec.Constraint = job.OutboundDestinations, job.Constraint
 	spec.Roots = s.listRoots(job.WrittenPaths)
 	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
 	spec.Priority, spec.StackLimitBytes, spec.CoreLimitBytes, spec.Umask = job.Priority, s.StackLimitBytes, s.CoreLimitBytes, s.Umask

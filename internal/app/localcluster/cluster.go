@@ -101,7 +101,7 @@ func (c cluster) listHosts() []node {
 		nodeIndex := int(c.Options.ManagerCount) + index
 		hosts[index] = c.newNode("agent", "host-"+strconv.Itoa(index), nodeIndex)
 		own := []string{"--stream-listen", c.getSecondAddress(nodeIndex), "--cpus", c.Resources.listHostCPUs(index).String()}
-		hosts[index].arguments = slices.Concat(hosts[index].arguments, own, common)
+		hosts[index].arguments = slices.Concat(hosts[index].arguments, own, c.Options.listPlacementArguments(index), common)
 	}
 	return hosts
 }

@@ -54,6 +54,8 @@ type Options struct {
 	ReservedMemory      config.Size     `json:"reserved_memory"`
 	StagingMemory       config.Size     `json:"staging_memory"`
 	StorageBandwidth    config.Size     `json:"storage_bandwidth"`
+	Labels              []string        `json:"labels,omitzero"`
+	RackCount           config.Count    `json:"racks,omitzero"`
 	NeighborCgroups     []string        `json:"neighbor_cgroups,omitzero"`
 	HealthCheck         string          `json:"health_check,omitzero"`
 	HealthCheckInterval config.Duration `json:"health_check_interval,omitzero"`
@@ -70,6 +72,9 @@ func (o Options) merge(stored Options) Options {
 	if o.NeighborCgroups == nil {
 		o.NeighborCgroups = stored.NeighborCgroups
 	}
+	if o.Labels == nil {
+		o.Labels = stored.Labels
+	}
 	if o.OutboundNetworks == nil {
 		o.OutboundNetworks = stored.OutboundNetworks
 	}
@@ -83,6 +88,8 @@ func (o Options) merge(stored Options) Options {
 		ReservedMemory:      cmp.Or(o.ReservedMemory, stored.ReservedMemory),
 		StagingMemory:       cmp.Or(o.StagingMemory, stored.StagingMemory),
 		StorageBandwidth:    cmp.Or(o.StorageBandwidth, stored.StorageBandwidth),
+		Labels:              o.Labels,
+		RackCount:           cmp.Or(o.RackCount, stored.RackCount),
 		NeighborCgroups:     o.NeighborCgroups,
 		HealthCheck:         cmp.Or(o.HealthCheck, stored.HealthCheck),
 		HealthCheckInterval: cmp.Or(o.HealthCheckInterval, stored.HealthCheckInterval),
@@ -102,6 +109,11 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--host-cpus is %d and --reserved-cpus is %d, expected at most %d", o.HostCPUCount, o.ReservedCPUCount, maxHostCPUCount)
 	case o.HostCPUCount > 0 && o.ReservedCPUCount > o.HostCPUCount:
 		return fmt.Errorf("--reserved-cpus is %d, which exceeds --host-cpus %d", o.ReservedCPUCount, o.HostCPUCount)
+	}
+	for _, entry := range o.Labels {
+		if _, _, err := parseLabelEntry(entry); err != nil {
+			return fmt.Errorf("--labels: %w", err)
+		}
 	}
 	if _, err := destination.Parse(o.OutboundNetworks); err != nil {
 		return fmt.Errorf("--outbound-networks: %w", err)

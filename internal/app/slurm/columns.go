@@ -174,29 +174,6 @@ func expandHostLists(lists []string) ([]string, error) {
 	return hostlist.Expand(strings.Join(lists, ","))
 }
 
-// formatHostList compresses consecutive names that differ only in a trailing number without leading zeros.
-func formatHostList(names []string) string {
-	var items []string
-	for len(names) > 0 {
-		prefix := strings.TrimRight(names[0], "0123456789")
-		var numbers []int
-		for _, name := range names {
-			number, err := strconv.Atoi(strings.TrimPrefix(name, prefix))
-			if err != nil || number < 0 || name != prefix+strconv.Itoa(number) {
-				break
-			}
-			numbers = append(numbers, number)
-		}
-		if len(numbers) > 1 {
-			items = append(items, hostlist.Format(prefix, numbers))
-		} else {
-			items = append(items, names[0])
-		}
-		names = names[max(len(numbers), 1):]
-	}
-	return strings.Join(items, ",")
-}
-
 // compareNaturally orders host-2 before host-10, and 9 before 10.
 func compareNaturally(first, second string) int {
 	firstPrefix, secondPrefix := strings.TrimRight(first, "0123456789"), strings.TrimRight(second, "0123456789")
@@ -204,5 +181,5 @@ func compareNaturally(first, second string) int {
 }
 
 func formatHostSet(names []string) string {
-	return formatHostList(slices.SortedFunc(slices.Values(names), compareNaturally))
+	return hostlist.Compress(slices.SortedFunc(slices.Values(names), compareNaturally))
 }

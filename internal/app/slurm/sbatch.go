@@ -55,6 +55,9 @@ func (s *Session) runSbatch(ctx context.Context, line commandLine) error {
 	request.createsLogDirectories = !isInJob
 	batch := &batchSubmission{Session: s, cluster: cluster, request: request, script: script, common: common}
 	jobs, err := batch.submitJobs(ctx)
+	if len(jobs) > 0 && jobs[0].GetSpec() != nil && jobs[0].GetSpec().GetConstraint() != common.GetConstraint() {
+		fmt.Fprintln(s.Stderr, "sbatch: warning: --constraint has no effect, because no host has labels")
+	}
 	switch {
 	case err != nil:
 		return fmt.Errorf("Batch job submission failed: %w", err) //nolint:staticcheck // Clients match Slurm's text.

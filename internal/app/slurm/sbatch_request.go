@@ -10,10 +10,10 @@ import (
 	"github.com/gang-cluster/gang/internal/base/config"
 )
 
-var sbatchOptions = newOptionTable(optionApplied, `A|account= a|array= b|begin= D|chdir|workdir= comment= c|cpus-per-task= deadline= d|dependency=
+var sbatchOptions = newOptionTable(optionApplied, `A|account= a|array= b|begin= D|chdir|workdir= comment= C|constraint= c|cpus-per-task= deadline= d|dependency=
 	e|error= export= h|help H|hold ignore-pbs i|input= J|job-name= mem= mem-per-cpu= N|nodes= n|ntasks= ntasks-per-node|tasks-per-node= open-mode=
 	o|output= parsable p|partition= Q|quiet signal= test-only t|time= W|wait wrap= checkpoint-interval= write=`).join(
-	newOptionTable(optionIgnored, `acctg-freq= batch= cluster-constraint= M|clusters|cluster= C|constraint= contiguous S|core-spec= cores-per-socket=
+	newOptionTable(optionIgnored, `acctg-freq= batch= cluster-constraint= M|clusters|cluster= contiguous S|core-spec= cores-per-socket=
 		cpu-freq= delay-boot= m|distribution= x|exclude= exclusive? extra= B|extra-node-info= get-user-env? gres= gres-flags= hint= kill-on-invalid-dep=
 		L|licenses= mail-type= mail-user= mcs-label= mem-bind= network= nice? k|no-kill? no-requeue ntasks-per-core= ntasks-per-socket= oom-kill-step?
 		O|overcommit s|oversubscribe prefer= priority= profile= propagate? q|qos= requeue? reservation= sockets-per-node= spread-job switches=
@@ -31,7 +31,7 @@ var refusedResourceOptions = newRefusedOptions("jobs have no GPUs", "G|gpus= gpu
 
 // sbatchVariables maps the variables that override a script's directives to their options.
 var sbatchVariables = map[string]string{
-	"SBATCH_ACCOUNT": "account", "SBATCH_ARRAY_INX": "array", "SBATCH_ERROR": "error", "SBATCH_EXPORT": "export", "SBATCH_IGNORE_PBS": "ignore-pbs",
+	"SBATCH_ACCOUNT": "account", "SBATCH_ARRAY_INX": "array", "SBATCH_CONSTRAINT": "constraint", "SBATCH_ERROR": "error", "SBATCH_EXPORT": "export", "SBATCH_IGNORE_PBS": "ignore-pbs",
 	"SBATCH_INPUT": "input", "SBATCH_JOB_NAME": "job-name", "SBATCH_MEM_PER_CPU": "mem-per-cpu", "SBATCH_MEM_PER_NODE": "mem",
 	"SBATCH_OPEN_MODE": "open-mode", "SBATCH_OUTPUT": "output", "SBATCH_PARTITION": "partition", "SBATCH_SIGNAL": "signal",
 	"SBATCH_TIMELIMIT": "time", "SBATCH_WAIT": "wait", "SBATCH_GRES": "gres", "SBATCH_GPUS": "gpus", "SBATCH_GPUS_PER_NODE": "gpus-per-node",
@@ -75,6 +75,7 @@ func (l commandLine) parseOption(name string, parse func(text string) error) err
 func newBatchRequest(line commandLine, now time.Time) (*batchRequest, error) {
 	r := &batchRequest{commandLine: line, job: config.NewJob(), variables: map[string]string{}}
 	r.job.RunsOnce, r.job.WrittenPaths = true, line.listValues("write")
+	r.job.Constraint = line.getValue("constraint")
 	parseTime := func(target *config.Time) func(string) error {
 		return func(text string) error {
 			parsed, err := config.ParseTime(text, now, true)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/hostlist"
 )
 
 const scontrolOperands = "show hostnames|hostlist|hostlistsorted|config|job ..., hold|release|suspend|resume JOB..., update JobId=JOB TimeLimit=TIME, or ping"
@@ -80,7 +81,7 @@ func (s *Session) showHostList(command string, lists []string) error {
 	text := strings.Join(names, "\n")
 	switch command {
 	case "show hostlist":
-		text = formatHostList(names)
+		text = hostlist.Compress(names)
 	case "show hostlistsorted":
 		text = formatHostSet(names)
 	}

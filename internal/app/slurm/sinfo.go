@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,14 +10,15 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/hostlist"
 )
 
 var sinfoCommand = &Command{
 	Name: "sinfo", Summary: "List the hosts, as one partition", run: (*Session).runSinfo,
 	variables: map[string]string{"SINFO_FORMAT": "format"},
-	options: newOptionTable(optionApplied, "o|format= O|Format= N|Node n|nodes= h|noheader p|partition= t|states= s|summarize").join(
+	options: newOptionTable(optionApplied, "o|format= O|Format= N|Node n|nodes= h|noheader p|partition= t|states= s|summarize R|list-reasons").join(
 		newOptionTable(optionIgnored, "a|all M|clusters|cluster= e|exact federation hide local l|long noconvert S|sort= v|verbose"),
-		newRefusedOptions("use `gang hosts`", "json? yaml? R|list-reasons d|dead r|responding i|iterate="),
+		newRefusedOptions("use `gang hosts`", "json? yaml? d|dead r|responding i|iterate="),
 	),
 }
 
@@ -42,17 +44,32 @@ func getHostState(host *gangpb.Host) hostState {
 	}
 }
 
+// getHostReason returns why the host is out of service or is going to be, or "".
+func getHostReason(host *gangpb.Host) string {
+	switch state := host.GetState(); {
+	case host.GetMaintenance() != nil:
+		return cmp.Or(host.GetMaintenance().GetReason(), "drain")
+	case host.GetQuarantine() != nil:
+		return host.GetQuarantine().GetFault().GetKind().FormatName()
+	case state != gangpb.HostState_HOST_STATE_READY:
+		return state.FormatName()
+	}
+	return ""
+}
+
 // hostGroup is the hosts of one line.
 type hostGroup []*gangpb.Host
 
 func (s *Session) runSinfo(ctx context.Context, line commandLine) error {
 	format := "%#P %.5a %.10l %.6D %.6t %N"
-	if line.has("Node") {
+	if line.has("list-reasons") {
+		format = "%20E %9u %19H %N"
+	} else if line.has("Node") {
 		format = "%#N %.6D %#P %6t"
 	} else if line.has("summarize") {
 		format = "%#P %.5a %.10l %.16F  %N"
 	}
-	columns, err := parseColumns(line, format, listHostFields(line.listItems("partition")))
+	columns, err := parseColumns(line, format, s.listHostFields(line.listItems("partition")))
 	if err != nil {
 		return err
 	}
@@ -71,7 +88,7 @@ func (s *Session) runSinfo(ctx context.Context, line commandLine) error {
 	states := splitItems([]string{strings.ToLower(strings.Join(line.listValues("states"), ","))})
 	hosts := slices.DeleteFunc(response.GetHosts(), func(host *gangpb.Host) bool {
 		state := getHostState(host)
-		return len(names) > 0 && !slices.Contains(names, host.GetDescription().GetName()) ||
+		return line.has("list-reasons") && getHostReason(host) == "" || len(names) > 0 && !slices.Contains(names, host.GetDescription().GetName()) ||
 			len(states) > 0 && !slices.Contains(states, state.name) && !slices.Contains(states, state.code)
 	})
 	return writeColumns(s.Stdout, columns, groupHosts(hosts, columns, line.has("Node")), !line.has("noheader"))
@@ -115,11 +132,11 @@ func (g hostGroup) formatNames() string {
 	for _, host := range g {
 		names = append(names, host.GetDescription().GetName())
 	}
-	return formatHostList(names)
+	return hostlist.Compress(names)
 }
 
 // listHostFields names the partition as requested, because a job may name any.
-func listHostFields(partitions []string) []field[hostGroup] {
+func (s *Session) listHostFields(partitions []string) []field[hostGroup] {
 	constant := func(text string) func(hostGroup) string { return func(hostGroup) string { return text } }
 	partition, marker := defaultPartition, "*"
 	if len(partitions) > 0 && partitions[0] != defaultPartition {
@@ -131,7 +148,14 @@ func listHostFields(partitions []string) []field[hostGroup] {
 		{'a', "Available", "AVAIL", constant("up")},
 		{'l', "Time", "TIMELIMIT", constant("infinite")},
 		{'G', "Gres", "GRES", constant("(null)")},
-		{'f', "Features", "AVAIL_FEATURES", constant("(null)")},
+		{'f', "Features", "AVAIL_FEATURES", func(g hostGroup) string {
+			return cmp.Or(strings.Join(g[0].GetDescription().GetLabels(), ","), "(null)")
+		}},
+		{'E', "Reason", "REASON", func(g hostGroup) string { return cmp.Or(getHostReason(g[0]), "none") }},
+		{'u', "User", "USER", func(g hostGroup) string { return cmp.Or(g[0].GetMaintenance().GetUser(), "Unknown") }},
+		{'H', "TimeStamp", "TIMESTAMP", func(g hostGroup) string {
+			return s.formatTime(cmp.Or(g[0].GetMaintenance().GetStartTime(), g[0].GetQuarantine().GetStartTime()).GetSeconds(), "Unknown")
+		}},
 		{'V', "Cluster", "CLUSTER", constant(clusterName)},
 		{'D', "Nodes", "NODES", func(g hostGroup) string { return formatNumber(len(g)) }},
 		{'N', "NodeList", "NODELIST", hostGroup.formatNames},

@@ -10,9 +10,9 @@ import (
 // srunCommand is srun outside a job. It creates a job whose only command is the same srun, which applies the options of the step.
 var srunCommand = &Command{
 	Name: "srun", Summary: "Run a step in a job of its own, and wait for it", operands: "PROGRAM [ARGUMENT...]", endsAtOperand: true, run: (*Session).runSrun,
-	options: newOptionTable(optionApplied, `A|account= b|begin= D|chdir= comment= c|cpus-per-task= deadline= e|error= export= h|help i|input= J|job-name=
+	options: newOptionTable(optionApplied, `A|account= b|begin= D|chdir= comment= C|constraint= c|cpus-per-task= deadline= e|error= export= h|help i|input= J|job-name=
 		K|kill-on-bad-exit? l|label mem= mem-per-cpu= N|nodes= n|ntasks= ntasks-per-node|tasks-per-node= open-mode= o|output= p|partition= t|time= u|unbuffered`).join(
-		newOptionTable(optionIgnored, "C|constraint= cpu-bind|cpu_bind= m|distribution= exclusive? gres= hint= mpi= q|qos= Q|quiet v|verbose"),
+		newOptionTable(optionIgnored, "cpu-bind|cpu_bind= m|distribution= exclusive? gres= hint= mpi= q|qos= Q|quiet v|verbose"),
 		newRefusedOptions("use it in a script of sbatch", "d|dependency= multi-prog signal="),
 		newRefusedOptions("jobs have no terminal", "pty?"), refusedResourceOptions,
 	),

@@ -51,6 +51,8 @@ type Job struct {
 	OutputDirectory string
 	Mitigation      string
 	NoQueue         bool
+	// Constraint selects hosts by their labels.
+	Constraint string
 	// RunsOnce makes the ranks slots for the steps that the program starts.
 	RunsOnce bool
 	// After has the names or IDs of the jobs and ensembles that must succeed first.
@@ -110,6 +112,7 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.Var(&j.BeginTime, "begin", "do not start before this time, such as 22:00, 2027-01-31T22:00 or now+1h")
 	flags.Var(&j.Deadline, "deadline", "record the event deadline_at_risk as soon as the job is likely to end after this time")
 	flags.StringArrayVar(&j.Mounts, "mount", nil, "host `path` that every host must have, visible even in /tmp or ~/.ssh (repeatable)")
+	flags.StringVarP(&j.Constraint, "constraint", "C", j.Constraint, "run only on hosts with these `labels`, as in nvme or 'nvme&(genoa|turin)'")
 	flags.VarP(&j.TimeLimit, "time-limit", "t", "end the job after this much running time")
 	flags.Var(NewDecimalValue(&j.Priority), "priority", "jobs with higher values start first, and preempt your MPI jobs with lower ones; other users' only if an administrator allows it")
 }

@@ -99,3 +99,26 @@ func Format(prefix string, numbers []int) string {
 	}
 	return prefix + "[" + strings.Join(ranges, ",") + "]"
 }
+
+// Compress joins names, with ranges for consecutive ones that differ only in a trailing number without leading zeros.
+func Compress(names []string) string {
+	var items []string
+	for len(names) > 0 {
+		prefix := strings.TrimRight(names[0], "0123456789")
+		var numbers []int
+		for _, name := range names {
+			number, err := strconv.Atoi(strings.TrimPrefix(name, prefix))
+			if err != nil || number < 0 || name != prefix+strconv.Itoa(number) {
+				break
+			}
+			numbers = append(numbers, number)
+		}
+		if len(numbers) > 1 {
+			items = append(items, Format(prefix, numbers))
+		} else {
+			items = append(items, names[0])
+		}
+		names = names[max(len(numbers), 1):]
+	}
+	return strings.Join(items, ",")
+}

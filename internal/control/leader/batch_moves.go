@@ -61,14 +61,14 @@ func (c *Core) selectBatchDestination(j *job, request scheduler.BatchRequest) (s
 	if j.GetSpec().IsPinned() {
 		return "", fmt.Errorf("it was submitted with --host %s", j.GetSpec().GetHost())
 	}
-	request.Usage, request.CPUClass = getBatchUsage(j.GetSpec()), new(j.record.GetCpuClass())
+	request.Usage, request.CPUClass, request.HostNeeds = getBatchUsage(j.GetSpec()), new(j.record.GetCpuClass()), c.getHostNeeds(j)
 	request.ExcludedHosts = append(slices.Clip(request.ExcludedHosts), j.FindRankHost(0))
 	if request.Host == j.FindRankHost(0) {
 		return "", fmt.Errorf("it runs on host %s already", request.Host)
 	}
 	target := c.buildCluster((*host).isSchedulable).SelectBatchHost(request)
 	if target == nil {
-		return "", errors.New("no other host that it may use is ready, has its CPU class and has room for it")
+		return "", errors.New(mentionConstraint("no other host that it may use is ready, has its CPU class and has room for it", request.Constraint))
 	}
 	return target.Name, nil
 }

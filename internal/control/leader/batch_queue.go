@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -25,7 +26,7 @@ func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) (uploadHosts []string, 
 			return nil, err
 		}
 	}
-	request := scheduler.BatchRequest{Usage: getBatchUsage(spec), Host: spec.GetHost()}
+	request := scheduler.BatchRequest{Usage: getBatchUsage(spec), Host: spec.GetHost(), HostNeeds: getInitialHostNeeds(spec)}
 	switch target := c.buildCluster((*host).isSchedulable).SelectBatchHost(request); {
 	case target != nil:
 		uploadHosts = []string{target.Name}
@@ -43,7 +44,7 @@ func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) (uploadHosts []string, 
 }
 
 func (c *Core) buildBatchRequest(j *job) scheduler.BatchRequest {
-	request := scheduler.BatchRequest{Usage: getBatchUsage(j.GetSpec()), AvoidHosts: c.listSuspects(j)}
+	request := scheduler.BatchRequest{Usage: getBatchUsage(j.GetSpec()), AvoidHosts: c.listSuspects(j), HostNeeds: c.getHostNeeds(j)}
 	if j.GetIncarnation() == 0 || !j.GetSpec().GetMayLeaveHost() {
 		request.Host = j.GetSpec().GetHost()
 	}
@@ -68,7 +69,7 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
 	for _, j := range jobs {
 		if input := c.findUnreachableInput(j); input != nil {
 			c.keepQueued(j, "waiting for a host that holds the input: "+formatAwaitedHolders(input))
-		} else if reason := c.findUnreachableImage(j); reason != "" {
+		} else if reason := cmp.Or(c.findUnreachableImage(j), c.explainScheduledDrain(j)); reason != "" {
 			c.keepQueued(j, reason)
 		} else if c.hasReached(j.startAt) {
 			ready = append(ready, j)
@@ -85,6 +86,10 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
 }
 
 func explainBatchShortage(request scheduler.BatchRequest) string {
+	return mentionConstraint(describeMissingBatchHost(request), request.Constraint)
+}
+
+func describeMissingBatchHost(request scheduler.BatchRequest) string {
 	switch demand := describeBatchUsage(request.Usage); {
 	case demand != "" && request.Host != "":
 		return fmt.Sprintf("host %s is not ready, or does not have %s free for batch jobs", request.Host, demand)

@@ -3,6 +3,8 @@ package leader
 import (
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/gang-cluster/gang/internal/base/liveness"
 )
 
@@ -44,4 +46,9 @@ func (c *termClock) hasReached(deadline time.Duration) bool {
 	}
 	c.reconcileAt = min(c.reconcileAt, deadline)
 	return false
+}
+
+// hasReachedTime is hasReached for a time of the wall clock.
+func (c *termClock) hasReachedTime(deadline *timestamppb.Timestamp) bool {
+	return c.hasReached(c.uptime + min(deadline.AsTime().Sub(c.now), MaxDuration))
 }

@@ -49,14 +49,14 @@ func (c *Core) selectCoordinator(j *job, rankHosts []string) string {
 }
 
 // listCoordinatorCandidates returns the hosts that include selects, except those that may have caused
-// the job's recent failures.
+// the job's recent failures, do not meet its constraint, or drain before its end.
 func (c *Core) listCoordinatorCandidates(j *job, include func(*host) bool) []*host {
-	avoided := c.listSuspects(j)
+	avoided, needs := c.listSuspects(j), c.getHostNeeds(j)
 	for _, link := range c.listBrokenLinks(j) {
 		avoided = append(avoided, link.GetHosts()...)
 	}
 	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool {
-		return !h.isSchedulable() || slices.Contains(avoided, h.name) || !include(h)
+		return !h.isSchedulable() || slices.Contains(avoided, h.name) || !include(h) || !needs.Constraint.IsMetBy(h.getLabels()) || needs.Outlasts(c.getDrainDelay(h))
 	})
 }
 

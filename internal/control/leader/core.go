@@ -210,6 +210,7 @@ func (c *Core) reconcile() {
 	c.enforceDeadlines()
 	c.openReleaseGates()
 	c.reviewHealth()
+	c.advanceMaintenance()
 	c.permitStops()
 	if c.IsAwaitingRecords() {
 		// The records may name checkpoints that are gone, and outputs that are written.

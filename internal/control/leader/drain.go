@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -19,27 +18,6 @@ const (
 	drainRetryDelay  = time.Second
 	drainCallTimeout = 30 * time.Minute
 )
-
-// SetDraining starts or ends the drain of a host. Ending it also ends a quarantine, which a lasting fault renews.
-func (c *Core) SetDraining(name string, isDraining bool) error {
-	h, err := c.findHost(name)
-	if err == nil && !isDraining && h.isQuarantined() {
-		c.releaseHost(h, "an administrator returned it to service")
-	}
-	if err != nil || h.isDraining() == isDraining {
-		return err
-	}
-	trigger := triggerEndDrain
-	if isDraining {
-		trigger = triggerBeginDrain
-		remainingCount := len(c.listHostNames(func(other *host) bool { return other != h && !other.isDraining() }))
-		if remainingCount < requiredCopyCount && c.holdsImage(h, func(*gangpb.SavedImage) bool { return true }) {
-			return status.Errorf(codes.FailedPrecondition, "cannot drain host %s: checkpoints need %d hosts; remaining hosts: %d", name, requiredCopyCount, remainingCount)
-		}
-	}
-	c.changeDrainState(h, trigger)
-	return nil
-}
 
 // GetDrain returns how far the drain of a host has come, whether or not the host is up.
 func (c *Core) GetDrain(name string) (statepb.Drain, error) {
@@ -54,8 +32,8 @@ func (c *Core) GetDrain(name string) (statepb.Drain, error) {
 func (c *Core) drainHosts() {
 	hasSource := slices.ContainsFunc(c.hosts, func(h *host) bool { return h.isStopping() || h.isEvacuated() || h.isDraining() })
 	for _, j := range c.jobs {
-		if j.GetState() == stateRunning && !j.GetSpec().IsPinned() && j.drainCall == 0 && c.hasReached(j.drainAt) {
-			if hasSource {
+		if j.GetState() == stateRunning && j.drainCall == 0 && !c.evictUnsavedBatchJob(j) && c.hasReached(j.drainAt) {
+			if hasSource && (!j.GetSpec().IsPinned() || c.hostsByName[j.GetCoordinator()].isEvicting) {
 				c.evacuateJob(j)
 			} else {
 				c.setWaitReason(j, "")
@@ -65,10 +43,10 @@ func (c *Core) drainHosts() {
 	}
 	for _, h := range c.hosts {
 		if h.record.GetDrain() == drainInProgress && len(h.jobs) == 0 && !h.mayRunVMs() && !c.holdsNeededCopy(h) {
-			c.changeDrainState(h, triggerCompleteDrain, &gangpb.Event{Type: gangpb.EventHostDrained, Host: h.name, Message: fmt.Sprintf("host %s is drained", h.name)})
+			c.changeDrainState(h, triggerCompleteDrain, h.record.GetMaintenance(), &gangpb.Event{Type: gangpb.EventHostDrained, Host: h.name, Message: fmt.Sprintf("host %s is drained", h.name)})
 		} else if h.record.GetDrain() == drainComplete && h.isLive() && c.holdsNeededCopy(h) {
 			// It has taken a copy for lack of other hosts, or another holder has failed.
-			c.changeDrainState(h, triggerReopenDrain)
+			c.changeDrainState(h, triggerReopenDrain, h.record.GetMaintenance())
 		}
 	}
 }
@@ -151,7 +129,7 @@ func (c *Core) evacuateJob(j *job) {
 // planDrainStep returns a draining, quarantined or stopping host that the job uses, or "", and the request to its coordinator
 // that ends or reduces that use.
 func (c *Core) planDrainStep(j *job) (source string, request proto.Message, err error) {
-	if source = c.findJobHost(j, (*host).isStopping); source != "" {
+	if source = c.findJobHost(j, (*host).isLeftUrgently); source != "" {
 		request, err = c.planStopStep(j, source)
 	} else if source = c.findHostName([]string{j.GetCoordinator()}, (*host).isEvacuated); source != "" {
 		request, err = c.planHandover(j)
@@ -192,7 +170,7 @@ func (c *Core) planHandover(j *job) (*gangpb.CheckpointRequest, error) {
 		return nil, fmt.Errorf("job %s goes first", c.jobs[index].GetId())
 	}
 	cluster.Release(listRankHosts(j.Job), j.getDemand())
-	_, err := cluster.Place(scheduler.Request{RankCount: len(j.GetRanks()), Demand: j.getDemand(), CPUClass: proto.String(j.record.GetCpuClass())})
+	_, err := cluster.Place(scheduler.Request{RankCount: len(j.GetRanks()), Demand: j.getDemand(), CPUClass: proto.String(j.record.GetCpuClass()), HostNeeds: c.getHostNeeds(j)})
 	return handover, err
 }
 

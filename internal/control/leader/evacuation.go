@@ -30,7 +30,7 @@ const (
 
 // evacuation is the state of one incarnation's departure from hosts.
 type evacuation struct {
-	// failureCount counts the steps that have failed since one succeeded, while a host of the job was stopping.
+	// failureCount counts the steps that have failed since one succeeded, while a host of the job was stopping or evicting.
 	failureCount int
 	// failedAt is the uptime of the first of those failures.
 	failedAt time.Duration
@@ -39,6 +39,9 @@ type evacuation struct {
 }
 
 func (h *host) isStopping() bool { return h.health.reported.GetIsStopping() }
+
+// isLeftUrgently reports whether a job that has no room elsewhere must leave the host too.
+func (h *host) isLeftUrgently() bool { return h.isStopping() || h.isEvicting }
 
 // isEvacuated reports whether ranks and coordinators must leave the host.
 func (h *host) isEvacuated() bool {
@@ -77,10 +80,10 @@ func (c *Core) canPlace(cluster *scheduler.Cluster, j *job) bool {
 	return err == nil && checkHostCount(cluster) == ""
 }
 
-// planStopStep is planDrainStep for a job on the stopping host source. If the ranks cannot move, the job restarts
+// planStopStep is planDrainStep for a job on the stopping or evicting host source. If the ranks cannot move, the job restarts
 // from a fresh cut, and waits for hosts with no work lost.
 func (c *Core) planStopStep(j *job, source string) (proto.Message, error) {
-	if j.evacuation.failureCount == 0 && !c.hostsByName[j.GetCoordinator()].isStopping() {
+	if j.evacuation.failureCount == 0 && !c.hostsByName[j.GetCoordinator()].isLeftUrgently() {
 		// A host that is between sessions may be about to have room.
 		if request, err := c.planEvacuation(j, source); err == nil || slices.ContainsFunc(c.hosts, (*host).isUndecided) {
 			return request, err
@@ -94,9 +97,13 @@ func (c *Core) recordEvacuationStep(j *job, err error) {
 	if j.evacuation.failureCount == 0 {
 		j.evacuation.failedAt = c.uptime
 	}
-	if j.evacuation.failureCount++; err == nil || c.findJobHost(j, (*host).isStopping) == "" {
+	if j.evacuation.failureCount++; err == nil || c.findJobHost(j, (*host).isLeftUrgently) == "" {
 		j.evacuation.failureCount = 0
 	}
+}
+
+func (c *Core) hasExhaustedEvacuation(j *job) bool {
+	return j.evacuation.failureCount >= maxStopAttemptCount && c.hasReached(j.evacuation.failedAt+minStopRetryTime)
 }
 
 // permitStops tells the agents that are stopping when they may.
@@ -116,7 +123,7 @@ func (c *Core) isStopBlocked(h *host) bool {
 	}
 	stayingCount := len(c.listHostNames(func(other *host) bool { return other.isLive() && !other.isStopping() }))
 	return slices.ContainsFunc(c.jobs, func(j *job) bool {
-		if !j.isPlaced() || j.GetSpec().IsPinned() || j.evacuation.failureCount >= maxStopAttemptCount && c.hasReached(j.evacuation.failedAt+minStopRetryTime) {
+		if !j.isPlaced() || j.GetSpec().IsPinned() || c.hasExhaustedEvacuation(j) {
 			return false
 		}
 		// The last cut of a job on another stopping host may need this one for its second copies.

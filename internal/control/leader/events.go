@@ -23,6 +23,7 @@ var leaderEventTypes = []string{
 	gangpb.EventJobSubmitted, gangpb.EventJobStarted, gangpb.EventJobRestarted, gangpb.EventJobRecovered,
 	gangpb.EventJobSuspended, gangpb.EventJobResumed, gangpb.EventJobEnded, gangpb.EventJobExpired, gangpb.EventCheckpointCommitted,
 	gangpb.EventReplicaRepaired, gangpb.EventHostJoined, gangpb.EventHostFailed, gangpb.EventHostStopped, gangpb.EventHostDrained,
+	gangpb.EventHostDrainScheduled, gangpb.EventHostDraining, gangpb.EventManagerAdded, gangpb.EventManagerRemoved,
 	gangpb.EventHostQuarantined, gangpb.EventHostReleased,
 	gangpb.EventHostSuspected, gangpb.EventHostReturned,
 	gangpb.EventLeaderElected, gangpb.EventLeaderResigned, gangpb.EventClusterRestored, gangpb.EventRestoreFinished, gangpb.EventCredentialsRevoked,

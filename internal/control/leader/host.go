@@ -65,6 +65,8 @@ type host struct {
 	endedIncarnations []*gangpb.JobIncarnation
 	// avoidCopiesUntil is the uptime before which repairs prefer other hosts.
 	avoidCopiesUntil time.Duration
+	// isEvicting is set while the host drains, and the eviction time has passed.
+	isEvicting bool
 }
 
 func (h *host) getAddress() *gangpb.HostAddress { return h.record.GetDescription().GetAddress() }
@@ -175,6 +177,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			Rack:     description.GetRack(),
 			CPUClass: description.GetCpuClass(),
 			CPUs:     getCPUSet(description),
+			Labels:   description.GetLabels(),
 			Capacity: scheduler.Resources{
 				CPUs:                  int64(description.GetReservedCpuCount()),
 				MemoryBytes:           int64(description.GetReservedMemoryBytes()),
@@ -193,6 +196,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			IsThrottled:          h.load.GetCommodityShare() > 0 && h.load.GetCommodityShare() < 1,
 			Batch:                h.batch,
 			CommodityMemoryBytes: int64(min(description.GetCommodityMemoryBytes(), maxHostCapacity)),
+			DrainDelay:           c.getDrainDelay(h),
 			ReplicaCount:         h.replicaCount,
 			IsDiskLow:            h.load.GetIsDiskLow(),
 			StoreFreeBytes:       h.load.GetStoreFreeBytes(),

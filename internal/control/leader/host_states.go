@@ -141,9 +141,9 @@ func (c *Core) changeHostState(h *host, trigger hostTrigger, events ...*gangpb.E
 	}
 }
 
-// changeDrainState applies trigger, and stores the host's record with events.
-func (c *Core) changeDrainState(h *host, trigger drainTrigger, events ...*gangpb.Event) {
+// changeDrainState applies trigger, and stores the host's record with maintenance and events.
+func (c *Core) changeDrainState(h *host, trigger drainTrigger, maintenance *gangpb.Maintenance, events ...*gangpb.Event) {
 	next, err := drainTransitions.findNextState(h.record.GetDrain(), trigger)
 	c.reportInvalidTransition("host", h.name, err)
-	c.updateHost(h, func(record *statepb.HostRecord) { record.Drain = next }, events...)
+	c.updateHost(h, func(record *statepb.HostRecord) { record.Drain, record.Maintenance = next, maintenance }, events...)
 }

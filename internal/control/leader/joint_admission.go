@@ -9,7 +9,7 @@ import (
 )
 
 func buildAdmissionRequest(spec *gangpb.JobSpec) scheduler.Request {
-	return scheduler.Request{RankCount: spec.CountVMs(), RanksPerVM: spec.GetVMSize(), Demand: computeDemand(spec), KeepSpare: true}
+	return scheduler.Request{RankCount: spec.CountVMs(), RanksPerVM: spec.GetVMSize(), Demand: computeDemand(spec), HostNeeds: getInitialHostNeeds(spec), KeepSpare: true}
 }
 
 // checkJointAdmission refuses jobs that are to be submitted in this order, if one with no_queue would not fit beside the earlier ones.
@@ -22,6 +22,9 @@ func (c *Core) checkJointAdmission(specs []*gangpb.JobSpec) error {
 		spec, err := NormalizeSpec(spec)
 		if err != nil {
 			return convertSpecError(err)
+		}
+		if err := c.resolveConstraint(spec); err != nil {
+			return err
 		}
 		if spec.GetKind() != gangpb.JobKind_JOB_KIND_MPI {
 			continue

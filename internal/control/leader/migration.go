@@ -46,11 +46,15 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 	if len(ranks) == 0 {
 		return nil, errors.New("there is no rank to move")
 	}
+	constraint := getConstraint(j.GetSpec())
+	if h := c.hostsByName[requested]; h != nil && !constraint.IsMetBy(h.getLabels()) {
+		return nil, newConstraintError(h, constraint)
+	}
 	if j.isBatch() && slices.Equal(ranks, []uint32{0}) {
 		destination, err := c.selectBatchDestination(j, scheduler.BatchRequest{Host: requested, ExcludedHosts: limits.GetAvoidHosts(), AvoidHosts: limits.GetFailedDestinations()})
 		return []string{destination}, err
 	}
-	request := scheduler.MigrationRequest{RankCount: len(ranks), Demand: j.getDemand(), CPUClass: j.record.GetCpuClass(), MaxNoise: limits.GetMaxNoise()}
+	request := scheduler.MigrationRequest{RankCount: len(ranks), Demand: j.getDemand(), CPUClass: j.record.GetCpuClass(), MaxNoise: limits.GetMaxNoise(), HostNeeds: c.getHostNeeds(j)}
 	for index, rank := range ranks {
 		if int(rank) >= len(j.GetRanks()) || slices.Index(ranks, rank) != index {
 			return nil, fmt.Errorf("rank %d is repeated or not in the range 0 to %d", rank, len(j.GetRanks())-1)
@@ -78,7 +82,8 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 	} else if h != nil {
 		return nil, fmt.Errorf("host %s has room, but %s, expected at most %.2f", h.Name, h.DescribeNoise(), request.MaxNoise)
 	}
-	return nil, fmt.Errorf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks)*j.GetSpec().GetVMSize())
+	shortage := fmt.Sprintf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks)*j.GetSpec().GetVMSize())
+	return nil, errors.New(mentionConstraint(shortage, constraint))
 }
 
 func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.MigrationRequest, name string, vmSize int) error {

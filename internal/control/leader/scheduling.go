@@ -258,6 +258,7 @@ func (c *Core) buildRequest(j *job) scheduler.Request {
 		RankCount:     j.GetSpec().CountVMs(),
 		RanksPerVM:    j.GetSpec().GetVMSize(),
 		Demand:        j.getDemand(),
+		HostNeeds:     c.getHostNeeds(j),
 		PreviousHosts: j.record.GetPreviousHosts(),
 		AvoidHosts:    c.listSuspects(j),
 		KeepSpare:     j.GetState() != stateRecovering,

@@ -44,7 +44,7 @@ func (g startGate) checkJob(j *job) (gangpb.WaitCause, string) {
 	if j.GetState() != stateQueued || j.GetIncarnation() > 0 {
 		return gangpb.WaitCause_WAIT_CAUSE_NONE, ""
 	}
-	if begin := j.GetSpec().GetBeginTime(); begin != nil && !g.hasReached(g.uptime+min(begin.AsTime().Sub(g.now), MaxDuration)) {
+	if begin := j.GetSpec().GetBeginTime(); begin != nil && !g.hasReachedTime(begin) {
 		return gangpb.WaitCause_WAIT_CAUSE_BEGIN_TIME, "waiting for its begin time, " + begin.AsTime().Format(time.RFC3339)
 	}
 	if key, limit := j.findLimitedArray(); limit > 0 {

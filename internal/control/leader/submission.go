@@ -48,6 +48,9 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if err != nil {
 		return nil, convertSpecError(err)
 	}
+	if err := c.resolveConstraint(spec); err != nil {
+		return nil, err
+	}
 	if err := checkOutboundDestinations(caller, spec); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/label"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 )
 
@@ -215,5 +216,6 @@ func validateDescription(description *gangpb.HostDescription) error {
 	case max(description.GetReservedMemoryBytes(), description.GetStorageBytesPerSecond()) > maxHostCapacity:
 		return fmt.Errorf("reserved_memory_bytes or storage_bytes_per_second is above the limit of %d", maxHostCapacity)
 	}
-	return ValidateName("name", description.GetName())
+	_, err := label.Normalize(description.GetLabels())
+	return cmp.Or(ValidateName("name", description.GetName()), err)
 }

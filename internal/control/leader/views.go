@@ -200,6 +200,7 @@ func (h *host) buildView() *gangpb.Host {
 		ReservedMemoryBytesUsed: uint64(h.used.MemoryBytes + h.spare.MemoryBytes),
 		BatchJobCount:           uint32(h.batch.JobCount),
 		Quarantine:              h.record.GetQuarantine(),
+		Maintenance:             h.record.GetMaintenance(),
 		Faults:                  h.health.faults,
 	}
 	for _, j := range h.listJobs() {

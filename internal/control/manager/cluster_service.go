@@ -143,6 +143,13 @@ func (s *clusterService) DrainHost(ctx context.Context, request *gangpb.HostRequ
 	return host, nil
 }
 
+func (s *clusterService) StartDrain(ctx context.Context, request *gangpb.StartDrainRequest) (*gangpb.ListHostsResponse, error) {
+	return callCore(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.ListHostsResponse, error) {
+		hosts, err := core.StartDrain(caller.Name, request)
+		return &gangpb.ListHostsResponse{Hosts: hosts}, err
+	})
+}
+
 func (s *clusterService) UndrainHost(ctx context.Context, request *gangpb.HostRequest) (*gangpb.Host, error) {
 	return callCore(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.Host, error) {
 		if err := core.SetDraining(request.GetHost(), false); err != nil {

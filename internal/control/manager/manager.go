@@ -58,7 +58,7 @@ var errNotLeader = transport.ErrNotLeader
 // operatorMethods are the methods of gangpb.Cluster that an operator needs while no host is up.
 var operatorMethods = []string{
 	gangpb.Cluster_ListHosts_FullMethodName, gangpb.Cluster_DrainHost_FullMethodName, gangpb.Cluster_UndrainHost_FullMethodName,
-	gangpb.Cluster_RemoveHost_FullMethodName, gangpb.Cluster_ListEvents_FullMethodName,
+	gangpb.Cluster_StartDrain_FullMethodName, gangpb.Cluster_RemoveHost_FullMethodName, gangpb.Cluster_ListEvents_FullMethodName,
 	gangpb.Cluster_ExportRecords_FullMethodName, gangpb.Cluster_FinishRestore_FullMethodName,
 }
 
@@ -111,6 +111,7 @@ func (m *manager) newServer() *grpc.Server {
 		gangpb.Cluster_ServiceDesc.ServiceName:                {pki.RoleAdmin, pki.RoleUser},
 		gangpb.Cluster_GetJob_FullMethodName:                  {pki.RoleAdmin, pki.RoleUser, pki.RoleAgent},
 		gangpb.Cluster_DrainHost_FullMethodName:               admins,
+		gangpb.Cluster_StartDrain_FullMethodName:              admins,
 		gangpb.Cluster_UndrainHost_FullMethodName:             admins,
 		gangpb.Cluster_RemoveHost_FullMethodName:              admins,
 		gangpb.Cluster_ExportRecords_FullMethodName:           admins,

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"cmp"
 	"slices"
+
+	"github.com/gang-cluster/gang/internal/base/label"
 )
 
 // MaxBatchJobsPerHost bounds the batch jobs that run on one host at a time.
@@ -29,6 +31,7 @@ func (u BatchUsage) Add(other BatchUsage, count int) BatchUsage {
 // BatchRequest describes a batch job that needs a host.
 type BatchRequest struct {
 	Usage BatchUsage
+	HostNeeds
 	// Host, unless it is empty, is the only candidate.
 	Host string
 	// CPUClass is set for a job that has state.
@@ -49,7 +52,7 @@ func (h *Host) countBatchCPUs() int64 {
 
 func (h *Host) isCandidate(request BatchRequest) bool {
 	return (request.Host == "" || h.Name == request.Host) && (request.CPUClass == nil || h.CPUClass == *request.CPUClass) &&
-		!slices.Contains(request.ExcludedHosts, h.Name) && (!request.NeedsHostWithoutRanks || h.Used.CPUs == 0)
+		!slices.Contains(request.ExcludedHosts, h.Name) && (!request.NeedsHostWithoutRanks || h.Used.CPUs == 0) && request.permits(h)
 }
 
 // hasBatchRoom reports whether the host can take a job with usage beside those with used.
@@ -74,6 +77,7 @@ func (c *Cluster) SelectBatchHost(request BatchRequest) *Host {
 			CompareTrueFirst(!slices.Contains(request.AvoidHosts, a.Name), !slices.Contains(request.AvoidHosts, b.Name)),
 			CompareTrueFirst(!a.isHarmedByBatchWork(), !b.isHarmedByBatchWork()),
 			cmp.Compare(getOverload(a), getOverload(b)),
+			request.compareDrains(a, b),
 			CompareTrueFirst(a.Used.CPUs == 0, b.Used.CPUs == 0),
 			cmp.Compare(int(a.Noise/noiseStep), int(b.Noise/noiseStep)),
 			cmp.Compare(a.Batch.Load, b.Batch.Load),
@@ -131,10 +135,11 @@ type batchAdmission struct {
 type refusalKey struct {
 	usage          BatchUsage
 	host, cpuClass string
+	constraint     label.Constraint
 }
 
 func (a *batchAdmission) admit(request BatchRequest) string {
-	key := refusalKey{usage: request.Usage, host: request.Host}
+	key := refusalKey{usage: request.Usage, host: request.Host, constraint: request.Constraint}
 	if request.CPUClass != nil {
 		key.cpuClass = *request.CPUClass
 	}

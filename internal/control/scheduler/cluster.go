@@ -4,7 +4,7 @@
 // It performs no I/O and reads no clock, and equal inputs give equal results.
 //
 // Invariants:
-//   - A placement has all ranks of a job or none, all within one CPU class.
+//   - A placement has all ranks of a job or none, all within one CPU class, and on hosts that meet its constraint.
 //   - A placement never takes a host's use of any resource above its capacity.
 package scheduler
 
@@ -63,6 +63,7 @@ type Host struct {
 	Rack     string
 	CPUClass string
 	CPUs     CPUSet
+	Labels   []string
 	Capacity Resources
 	Used     Resources
 	// Noise is the share of reserved CPU time lost to other work, and AverageNoise its long-term mean.
@@ -94,6 +95,8 @@ type Host struct {
 	StoreFreeBytes uint64
 	// IsDiskLow hosts get ranks only if those do not fit on others.
 	IsDiskLow bool
+	// DrainDelay is the time until the host's scheduled drain, or nil.
+	DrainDelay *time.Duration
 }
 
 // CountFreeSlots returns how many more ranks with this demand fit on the host.

@@ -13,6 +13,7 @@ type Request struct {
 	RanksPerVM int
 	// Demand is for one rank. All its fields are positive.
 	Demand Resources
+	HostNeeds
 	// CPUClass, if not nil, is the only class that can resume the job's checkpoint.
 	CPUClass *string
 	// PreviousHosts, indexed by rank, is where the ranks ran last. It may be empty.
@@ -34,7 +35,7 @@ type Request struct {
 const minLeavingNoise = 0.25
 
 func (r *Request) canUse(host *Host) bool {
-	return r != nil && r.permitsClass(host.CPUClass) && host.countTotalSlots(r.Demand) > 0
+	return r != nil && r.permitsHost(host) && host.countTotalSlots(r.Demand) > 0
 }
 
 // candidate is a host with room for at least one rank.
@@ -62,17 +63,16 @@ func (c *class) countUsableSlots() int {
 	return max(c.freeSlots-c.spareSlots, 0)
 }
 
-// omitLowDisks removes the candidates with IsDiskLow, if request fits on the others.
-func (c *class) omitLowDisks(request Request) {
-	isLow := func(host candidate) bool { return host.IsDiskLow }
+// omitCandidates removes the candidates that match, if request fits on the others.
+func (c *class) omitCandidates(request Request, matches func(candidate) bool) {
 	freeSlots := c.freeSlots
 	for _, host := range c.candidates {
-		if isLow(host) {
+		if matches(host) {
 			freeSlots -= host.freeSlots
 		}
 	}
 	if freeSlots >= request.RankCount {
-		c.candidates, c.freeSlots = slices.DeleteFunc(c.candidates, isLow), freeSlots
+		c.candidates, c.freeSlots = slices.DeleteFunc(c.candidates, matches), freeSlots
 	}
 }
 
@@ -108,7 +108,11 @@ func (c *Cluster) Place(request Request) ([]string, error) {
 	for _, excluded := range listExclusions(request.AvoidHosts) {
 		best = c.selectClass(request, excluded)
 		if best.countUsableSlots() >= request.RankCount {
-			best.omitLowDisks(request)
+			best.omitCandidates(request, func(host candidate) bool { return host.IsDiskLow })
+			// A restart is fastest on the previous hosts, however soon they drain.
+			best.omitCandidates(request, func(host candidate) bool {
+				return request.Outlasts(host.DrainDelay) && !slices.Contains(request.PreviousHosts, host.Name)
+			})
 			return assignRanks(request, best.omitSpareHosts(request)), nil
 		}
 	}
@@ -135,7 +139,7 @@ func (c *Cluster) selectClass(request Request, excluded []string) *class {
 	var classes []*class
 	for index := range c.hosts {
 		host := &c.hosts[index]
-		if !request.permitsClass(host.CPUClass) || slices.Contains(excluded, host.Name) || request.blocked.canUse(host) {
+		if !request.permitsHost(host) || slices.Contains(excluded, host.Name) || request.blocked.canUse(host) {
 			continue
 		}
 		classIndex := slices.IndexFunc(classes, func(other *class) bool { return other.name == host.CPUClass })
@@ -156,8 +160,8 @@ func (c *Cluster) selectClass(request Request, excluded []string) *class {
 	return slices.MaxFunc(classes, func(a, b *class) int { return cmp.Compare(a.countUsableSlots(), b.countUsableSlots()) })
 }
 
-func (r *Request) permitsClass(name string) bool {
-	return r.CPUClass == nil || *r.CPUClass == name
+func (r *Request) permitsHost(host *Host) bool {
+	return (r.CPUClass == nil || *r.CPUClass == host.CPUClass) && r.permits(host)
 }
 
 func (c *class) addHost(host *Host, demand Resources) {

@@ -81,7 +81,7 @@ func TestAdmissionNeverOvercommitsOrSplitsJobs(t *testing.T) {
 			ledger.Reserve(admission.Hosts, request.Demand)
 			for _, name := range admission.Hosts {
 				host := ledger.FindHost(name)
-				if !fits(*host) || !request.permitsClass(host.CPUClass) || host.CPUClass != ledger.FindHost(admission.Hosts[0]).CPUClass {
+				if !fits(*host) || !request.permitsHost(host) || host.CPUClass != ledger.FindHost(admission.Hosts[0]).CPUClass {
 					t.Fatalf("host %+v is overcommitted or in another class", host)
 				}
 			}
@@ -95,7 +95,7 @@ func TestPlacementSucceedsWheneverSomeClassHasRoom(t *testing.T) {
 		request.KeepSpare = false
 		hasRoom := slices.ContainsFunc([]string{"old", "new"}, func(class string) bool {
 			_, total := listSlotCounts(hosts, class, request.Demand)
-			return request.permitsClass(class) && total >= request.RankCount
+			return request.permitsHost(&Host{CPUClass: class}) && total >= request.RankCount
 		})
 		if _, err := NewCluster(hosts).Place(request); (err == nil) != hasRoom {
 			t.Fatalf("error is %v, but room exists: %v", err, hasRoom)

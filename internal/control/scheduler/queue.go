@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/base/label"
 )
 
 // Jobs may overtake the first blocked job until it has reached either limit. After that, only jobs
@@ -70,12 +72,13 @@ type shape struct {
 	demand      Resources
 	hasClass    bool
 	cpuClass    string
+	constraint  label.Constraint
 	victimOwner string
 }
 
 func (j *QueuedJob) getShape() shape {
 	r := &j.Request
-	result := shape{rankCount: r.RankCount, demand: r.Demand, victimOwner: j.VictimOwner}
+	result := shape{rankCount: r.RankCount, demand: r.Demand, constraint: r.Constraint, victimOwner: j.VictimOwner}
 	if r.CPUClass != nil {
 		result.hasClass, result.cpuClass = true, *r.CPUClass
 	}

@@ -11,6 +11,7 @@ type MigrationRequest struct {
 	Demand        Resources
 	CPUClass      string
 	ExcludedHosts []string
+	HostNeeds
 	// MaxNoise excludes the hosts whose Noise, slowness and HiddenLoss add up to more, unless it is 0.
 	MaxNoise float64
 	// Holders have copies of the ranks' images, so a move to them transfers less.
@@ -21,13 +22,14 @@ type MigrationRequest struct {
 // takes the fullest, because cache and I/O noise make all ranks of a host move, to an empty one.
 func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	isEligible := func(host *Host) bool {
-		return host.CPUClass == request.CPUClass && host.CountFreeSlots(request.Demand) >= request.RankCount &&
+		return host.CPUClass == request.CPUClass && request.permits(host) && host.CountFreeSlots(request.Demand) >= request.RankCount &&
 			!slices.Contains(request.ExcludedHosts, host.Name) && (request.MaxNoise == 0 || host.isQuietEnough(request.MaxNoise))
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
 		return cmp.Or(
 			CompareTrueFirst(!a.IsDiskLow, !b.IsDiskLow),
 			compareNoise(a, b),
+			request.compareDrains(a, b),
 			cmp.Compare(a.Batch.JobCount, b.Batch.JobCount),
 			CompareTrueFirst(!a.hasBusyNeighbor(), !b.hasBusyNeighbor()),
 			CompareTrueFirst(slices.Contains(request.Holders, a.Name), slices.Contains(request.Holders, b.Name)),

@@ -10,12 +10,14 @@ import (
 
 // explainShortage names what keeps the request from fitting in best, its most promising class.
 func (c *Cluster) explainShortage(request Request, best *class) error {
-	var cpuHostCount, memoryHostCount, storageHostCount, otherClassHostCount int
+	var cpuHostCount, memoryHostCount, storageHostCount, otherClassHostCount, unmatchedHostCount int
 	for index := range c.hosts {
 		host := &c.hosts[index]
 		// What remains once the host is filled with this job's ranks shows which resource ran out.
 		free := host.Capacity.Add(host.Used, -1).Add(request.Demand, -host.CountFreeSlots(request.Demand))
 		switch {
+		case !request.permits(host):
+			unmatchedHostCount++
 		case best.hostCount == 0 || host.CPUClass != best.name:
 			otherClassHostCount++
 		case free.CPUs < request.Demand.CPUs:
@@ -40,6 +42,7 @@ func (c *Cluster) explainShortage(request Request, best *class) error {
 		{"reserved memory exhausted on %s", memoryHostCount, "host"},
 		{"storage cannot sustain the checkpoint interval on %s", storageHostCount, "host"},
 		{"another CPU class on %s", otherClassHostCount, "host"},
+		{"its constraint is not met by %s", unmatchedHostCount, "host"},
 		{"%s kept spare for recovery", min(best.spareSlots, best.freeSlots), "slot"},
 	} {
 		if cause.count > 0 {
