@@ -24,6 +24,7 @@ var allowedSkips = []allowedSkip{
 	{`^test/fault TestBrokenBuilds$`, "select with -broken", isAnyMachine},
 	{`^test/simulation TestBrokenBuildsAreCaught/`, "needs -broken-builds", isAnyMachine},
 	{`^test/fault TestExport$`, "select with -export", isAnyMachine},
+	{`^test/fault TestAudit$`, "select with -audit", isAnyMachine},
 	{`^test/fault TestOutageCosts$`, "select with -outage-costs", isAnyMachine},
 	{`^test/programs Test`, "needs -full", isAnyMachine},
 	{`^test/e2e Test`, "needs -large-ranks", isAnyMachine},

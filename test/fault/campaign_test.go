@@ -50,15 +50,7 @@ func TestCampaign(t *testing.T) {
 	}
 	gangPath := getGangPath(t)
 	t.Parallel()
-	var mu sync.Mutex
-	total := Check(nil)
-	t.Cleanup(func() {
-		t.Logf("all rounds:\n%v", total)
-		if *reportFlag != "" {
-			contents, err := json.Marshal(total)
-			requireSuccess(t, errors.Join(err, os.WriteFile(*reportFlag, contents, 0o644)))
-		}
-	})
+	addReport := collectReports(t)
 	for round := range *roundCountFlag + *limitedRoundCountFlag + *fileRoundCountFlag {
 		seed, shapes, hasLimitedLinks := *seedFlag+uint64(round), CampaignShapes, round >= *roundCountFlag
 		if round >= *roundCountFlag+*limitedRoundCountFlag {
@@ -70,13 +62,28 @@ func TestCampaign(t *testing.T) {
 			if hasLimitedLinks {
 				c.limitLinks()
 			}
-			report := c.runRound(seed, *roundFaultsFlag)
-			requireNoViolations(t, report)
-			t.Logf("\n%v", report)
-			mu.Lock()
-			defer mu.Unlock()
-			total.Add(report)
+			addReport(t, c.runRound(seed, *roundFaultsFlag))
 		})
+	}
+}
+
+// collectReports logs the sum of the rounds' reports at the end of t. addReport fails a round that has violations.
+func collectReports(t *testing.T) (addReport func(*testing.T, *Report)) {
+	var mu sync.Mutex
+	total := Check(nil)
+	t.Cleanup(func() {
+		t.Logf("all rounds:\n%v", total)
+		if *reportFlag != "" {
+			contents, err := json.Marshal(total)
+			requireSuccess(t, errors.Join(err, os.WriteFile(*reportFlag, contents, 0o644)))
+		}
+	})
+	return func(round *testing.T, report *Report) {
+		requireNoViolations(round, report)
+		round.Logf("\n%v", report)
+		mu.Lock()
+		defer mu.Unlock()
+		total.Add(report)
 	}
 }
 

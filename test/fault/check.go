@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,12 +17,13 @@ type Promise string
 // The promises that Check judges. A message that is lost, repeated or reordered (P3) fails or
 // hangs the program, which breaks PromiseOutput.
 const (
-	PromiseSaved     Promise = "P1"
-	PromiseLostWork  Promise = "P2"
-	PromiseCapacity  Promise = "P4"
-	PromiseOutput    Promise = "output"
-	PromiseIsolation Promise = "isolation"
-	PromiseRecovery  Promise = "recovery"
+	PromiseSaved       Promise = "P1"
+	PromiseLostWork    Promise = "P2"
+	PromiseCapacity    Promise = "P4"
+	PromiseOutput      Promise = "output"
+	PromiseIsolation   Promise = "isolation"
+	PromisePublication Promise = "publication"
+	PromiseRecovery    Promise = "recovery"
 	// PromiseCoverage is the test's own: a history that lacks a planned fault or operation shows nothing about it.
 	PromiseCoverage Promise = "coverage"
 	PromiseDiskUse  Promise = "disk use"
@@ -47,10 +49,10 @@ func (s *Step) getProcess() process { return process{s.Host, s.PID} }
 
 // jobHistory is the part of a history that concerns one job.
 type jobHistory struct {
-	number                      int
-	shape                       Shape
-	statuses, operations, steps []Record
-	exit                        *Exit
+	number                                int
+	shape                                 Shape
+	statuses, operations, steps, products []Record
+	exit                                  *Exit
 }
 
 type checker struct {
@@ -63,7 +65,7 @@ type checker struct {
 
 // Check judges a complete history, which is in the order of time.
 func Check(records []Record) *Report {
-	c := &checker{Report: Report{Faults: map[string]*FaultStatistics{}, OperationCounts: map[string]int{}}, jobs: map[int]*jobHistory{}}
+	c := &checker{Report: Report{Faults: map[string]*FaultStatistics{}, OperationCounts: map[string]int{}, ProductCounts: map[string]int{}}, jobs: map[int]*jobHistory{}}
 	for _, record := range records {
 		c.addRecord(record)
 	}
@@ -76,6 +78,7 @@ func Check(records []Record) *Report {
 		c.checkLostWork(job, rollbacks)
 		c.checkIsolation(job, rollbacks)
 		c.checkStalls(job)
+		c.checkProducts(job)
 	}
 	c.measureFaults()
 	return &c.Report
@@ -104,6 +107,9 @@ func (c *checker) addRecord(record Record) {
 	case record.Step != nil:
 		job := c.getJob(record.Step.Job)
 		job.steps = append(job.steps, record)
+	case record.Product != nil:
+		job := c.getJob(record.Product.Job)
+		job.products = append(job.products, record)
 	case record.Operation != nil:
 		job := c.getJob(record.Operation.Job)
 		job.operations = append(job.operations, record)
@@ -129,8 +135,8 @@ func (c *checker) checkUsage(now time.Duration, usage *Usage) {
 	if usage.VMCount > usage.SlotCount {
 		c.addViolation(PromiseCapacity, "%s ran %d VMs at %v, and has %d slots", usage.Host, usage.VMCount, now, usage.SlotCount)
 	}
-	if usage.StoreBytes > maxStoreBytes && c.PeakStoreBytes <= maxStoreBytes {
-		c.addViolation(PromiseDiskUse, "%s stored %d bytes at %v, expected at most %d", usage.Host, usage.StoreBytes, now, maxStoreBytes)
+	if limit := cmp.Or(usage.MaxStoreBytes, maxStoreBytes); usage.StoreBytes > limit && c.PeakStoreBytes <= limit {
+		c.addViolation(PromiseDiskUse, "%s stored %d bytes at %v, expected at most %d", usage.Host, usage.StoreBytes, now, limit)
 	}
 	c.PeakStoreBytes = max(c.PeakStoreBytes, usage.StoreBytes)
 }

@@ -37,6 +37,11 @@ func (s *script) place(incarnation uint64, host string) *script {
 	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RUNNING.String(), Incarnation: incarnation, Hosts: []string{host}}})
 }
 
+// see records the product of a phase that the job must announce.
+func (s *script) see(source, announced, actual string) *script {
+	return s.add(Record{Product: &Product{Job: 1, Phase: 1, Source: source, Announced: announced, Actual: actual}})
+}
+
 // update changes the newest record.
 func (s *script) update(change func(Record)) *script {
 	change(s.records[len(s.records)-1])
@@ -243,6 +248,11 @@ func TestCheck(t *testing.T) {
 		"stall after an outage":            {newScript().run("a", 0, 5).silence("a", 10).wait(31).run("a", 5, 10).exit("result"), []Promise{PromiseRecovery}},
 		"no observer":                      {newScript().exit("result"), []Promise{PromiseOutput}},
 		"too many VMs":                     {newScript().run("a", 0, 1).add(Record{Usage: &Usage{VMCount: 3, SlotCount: 2}}).exit("result"), []Promise{PromiseCapacity}},
+		"published products":               {newScript().run("a", 0, 1).see(SourceDirectory, "x", "x").see(SourceMessage, "x", "x").see(SourceEnd, "x", "x").exit("result"), nil},
+		"message before its data":          {newScript().run("a", 0, 1).see(SourceMessage, "x", "").see(SourceEnd, "x", "x").exit("result"), []Promise{PromisePublication}},
+		"replayed product":                 {newScript().run("a", 0, 1).see(SourceMessage, "x", "x").see(SourceEnd, "y", "y").exit("result"), []Promise{PromisePublication}},
+		"missing product":                  {newScript().run("a", 0, 1).see(SourceMessage, "", "").see(SourceEnd, "", "").exit("result"), []Promise{PromisePublication}},
+		"missing message":                  {newScript().run("a", 0, 1).see(SourceEnd, "x", "x").exit("result"), []Promise{PromisePublication}},
 		"large store":                      {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
 	} {
 		t.Run(name, func(t *testing.T) {

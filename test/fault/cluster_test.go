@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,23 +29,38 @@ import (
 )
 
 const (
-	hostCount    = 5
 	managerCount = 3
-	slotCount    = 2
 	streamPort   = 7411
+	// serverPort receives the messages of job scripts, on the address of the bridge.
+	serverPort = 7500
 )
+
+// settings describe the hosts and managers of a cluster.
+type settings struct {
+	hostCount, slotCount int
+	reservedMemory       string
+	// stagingMemories apply to the hosts in turn.
+	stagingMemories []string
+	// maxStoreBytes is that of Usage.
+	diskBytes, maxStoreBytes int64
+	evictionTimeout          time.Duration
+}
+
+func getDefaultSettings() settings {
+	return settings{hostCount: 5, slotCount: 2, reservedMemory: "512MiB", stagingMemories: []string{"32MiB"}, diskBytes: 1 << 30, evictionTimeout: *evictionTimeoutFlag}
+}
 
 var lastClusterNumber atomic.Int64
 
 // cluster is a set of nodes on one bridge, with a workload, observers and a history.
 type cluster struct {
+	settings
 	t *testing.T
 	// name is that of the bridge and of its nftables table.
 	name string
 	// directory is in memory. recordDirectory is on disk, and is kept if the test fails.
 	directory, recordDirectory string
 	gangPath                   string
-	evictionTimeout            time.Duration
 	authority                  *pki.Authority
 	managers, hosts            []*node
 	logs                       *logServer
@@ -74,13 +90,19 @@ type cluster struct {
 
 // startCluster starts the nodes and observers. It submits no job.
 func startCluster(t *testing.T, gangPath string, seed uint64, shapes []Shape) *cluster {
-	return startClusterWithWait(t, gangPath, seed, shapes, *evictionTimeoutFlag)
+	return startCustomCluster(t, gangPath, seed, shapes, getDefaultSettings())
 }
 
 func startClusterWithWait(t *testing.T, gangPath string, seed uint64, shapes []Shape, evictionTimeout time.Duration) *cluster {
+	custom := getDefaultSettings()
+	custom.evictionTimeout = evictionTimeout
+	return startCustomCluster(t, gangPath, seed, shapes, custom)
+}
+
+func startCustomCluster(t *testing.T, gangPath string, seed uint64, shapes []Shape, custom settings) *cluster {
 	number := lastClusterNumber.Add(1)
 	c := &cluster{t: t, name: fmt.Sprintf("cluster%d", number), gangPath: gangPath, random: rand.New(rand.NewPCG(seed, 0)), lastSteps: map[int]Record{}}
-	c.evictionTimeout, c.faultKinds = evictionTimeout, faultKinds
+	c.settings, c.faultKinds = custom, faultKinds
 	c.placementRandom = rand.New(rand.NewPCG(0, seed))
 	stepperPath, shapes := prepareShapes(t, shapes)
 	c.directory, c.shapes = getSharedPath(c.name), shapes
@@ -106,9 +128,16 @@ func startClusterWithWait(t *testing.T, gangPath string, seed uint64, shapes []S
 		api.Close()
 		c.history.Close()
 	})
+	if slices.ContainsFunc(shapes, Shape.isScript) {
+		listener, err := net.Listen("tcp", fmt.Sprintf("%s1:%d", subnet, serverPort))
+		requireSuccess(t, err)
+		t.Cleanup(func() { listener.Close() })
+		c.workload.ServerAddress = fmt.Sprintf("%s1/%d", subnet, serverPort)
+		go c.workload.ServeMessages(listener)
+	}
 	for _, host := range c.hosts {
 		observer := &Observer{
-			History: c.history, Host: host.name, SlotCount: slotCount, StoreDirectory: host.getDiskPath("store"),
+			History: c.history, Host: host.name, SlotCount: c.slotCount, MaxStoreBytes: c.maxStoreBytes, StoreDirectory: host.getDiskPath("store"),
 			ListProcesses: host.listProcesses, IsPaused: host.isPaused.Load, OnStep: c.recordStep,
 		}
 		c.tasks.Go(func() { observer.Run(c.ctx) })
@@ -147,19 +176,22 @@ func (c *cluster) createNodes(subnet string) {
 		if c.evictionTimeout != liveness.DefaultEvictionTimeout {
 			n.arguments = append(n.arguments, "--eviction-timeout", c.evictionTimeout.String())
 		}
+		if slices.ContainsFunc(c.shapes, Shape.isScript) {
+			n.arguments = append(n.arguments, "--outbound-networks", fmt.Sprintf("%s1:%d", subnet, serverPort))
+		}
 	}
 	requireSuccess(c.t, daemon.WriteAdminConfig(c.authority, c.directory, addresses, 0, 0))
 	cpus, err := machine.ListCPUs()
 	requireSuccess(c.t, err)
-	for index := range hostCount {
+	for index := range c.hostCount {
 		n := &node{cluster: c, name: fmt.Sprintf("host-%d", index), role: pki.RoleAgent, address: subnet + strconv.Itoa(20+index)}
 		var hostCPUs config.CPUList
-		for offset := range max(slotCount+1, min(len(cpus), 8)) {
-			hostCPUs = append(hostCPUs, cpus[(int(lastClusterNumber.Load())+index*slotCount+offset)%len(cpus)])
+		for offset := range max(c.slotCount+1, min(len(cpus), 8)) {
+			hostCPUs = append(hostCPUs, cpus[(int(lastClusterNumber.Load())+index*c.slotCount+offset)%len(cpus)])
 		}
 		n.arguments = []string{
 			"agent", "--managers", strings.Join(addresses, ","), "--advertise-host", n.address, "--cpus", hostCPUs.String(), "--shared-cpus",
-			"--reserved-cpus", strconv.Itoa(slotCount), "--reserved-memory", "512MiB", "--staging-memory", "32MiB",
+			"--reserved-cpus", strconv.Itoa(c.slotCount), "--reserved-memory", c.reservedMemory, "--staging-memory", c.stagingMemories[index%len(c.stagingMemories)],
 		}
 		c.hosts = append(c.hosts, n)
 	}
@@ -260,7 +292,7 @@ func (c *cluster) findBlockingReason(since time.Duration) string {
 			storeIDs[n.name] = host.Description.StoreId
 		}
 	}
-	if len(storeIDs) < hostCount {
+	if len(storeIDs) < c.hostCount {
 		return fmt.Sprintf("the ready hosts are %v (error: %v)", storeIDs, err)
 	}
 	for _, job := range c.workload.ListJobs() {

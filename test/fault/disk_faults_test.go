@@ -51,7 +51,7 @@ func fillDisk(victim *node) (release func()) {
 		defer close(stopped)
 		for isActive := true; isActive; isActive = sleepUnlessStopped(victim.cluster.ctx, stop, 50*time.Millisecond) {
 			// This fails with ENOSPC, and keeps what it allocated until then.
-			_ = unix.Fallocate(int(filler.Fd()), 0, 0, diskBytes)
+			_ = unix.Fallocate(int(filler.Fd()), 0, 0, victim.cluster.diskBytes)
 		}
 	}()
 	return func() {

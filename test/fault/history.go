@@ -30,6 +30,7 @@ type Record struct {
 	Step      *Step         `json:"step,omitempty"`
 	Usage     *Usage        `json:"usage,omitempty"`
 	Fault     *Fault        `json:"fault,omitempty"`
+	Product   *Product      `json:"product,omitempty"`
 }
 
 // Submit is the start of an attached `gang run`. Jobs are identified by the recorder's own numbers.
@@ -112,6 +113,8 @@ type Usage struct {
 	VMCount    int    `json:"vm_count"`
 	SlotCount  int    `json:"slot_count"`
 	StoreBytes int64  `json:"store_bytes"`
+	// MaxStoreBytes is what the host needs for the load. The default is that of CampaignShapes.
+	MaxStoreBytes int64 `json:"max_store_bytes,omitempty"`
 }
 
 // Fault is an injected fault. The record's time is its start.

@@ -127,13 +127,16 @@ func prepareShapes(t *testing.T, shapes []Shape) (stepperPath string, prepared [
 }
 
 func (s Shape) hasSameOutput(other Shape) bool {
-	return s.RankCount == other.RankCount && s.Seed == other.Seed && s.StepCount == other.StepCount && s.HasLargeFiles == other.HasLargeFiles
+	return s.RankCount == other.RankCount && s.Seed == other.Seed && s.StepCount == other.StepCount && s.HasLargeFiles == other.HasLargeFiles &&
+		s.MemoryMiB == other.MemoryMiB && s.ChangingPercent == other.ChangingPercent && s.Launch == other.Launch
 }
 
 func openReferences(t *testing.T) (stepperPath string, shapes []Shape) {
 	if *preparedFlag == "" {
 		stepperPath = getSharedPath("programs/stepper")
 		requireSuccess(t, runCommand("install", "-D", mpitest.FindMPICH(t).Compile(t, "testdata/stepper.c", "-O2"), stepperPath))
+		requireSuccess(t, runCommand("install", "testdata/"+ScriptName, filepath.Dir(stepperPath)))
+		requireSuccess(t, os.Link(stepperPath, filepath.Join(filepath.Dir(stepperPath), TaskName)))
 		return stepperPath, nil
 	}
 	shapes, err := ReadShapes(*preparedFlag)

@@ -31,8 +31,6 @@ const (
 	shutdownWithoutFlush = 2
 )
 
-const diskBytes = 1 << 30
-
 // node is a simulated machine that runs one manager or agent. It has its own network namespace,
 // its own cgroup, and its own ext4 file system on a loop device.
 type node struct {
@@ -127,7 +125,7 @@ func removeCgroups(directories []string) {
 func (n *node) formatDisk() {
 	t := n.cluster.t
 	requireSuccess(t, os.WriteFile(n.getPath("disk.img"), nil, 0o600))
-	requireSuccess(t, os.Truncate(n.getPath("disk.img"), diskBytes))
+	requireSuccess(t, os.Truncate(n.getPath("disk.img"), n.cluster.diskBytes))
 	requireSuccess(t, runCommand("mkfs.ext4", "-q", "-m0", "-b4096", "-Elazy_journal_init=1", n.getPath("disk.img")))
 	n.mountDisk()
 	_, err := daemon.EnsureCredentials(n.cluster.authority, n.getDiskPath("."), pki.Identity{Role: n.role, Name: n.name})
@@ -138,7 +136,12 @@ func (n *node) formatDisk() {
 }
 
 func (n *node) mountDisk() {
-	n.runInside("mount", "-o", "loop,noinit_itable", n.getPath("disk.img"), n.getPath("disk"))
+	options := "loop,noinit_itable"
+	if n.cluster.diskBytes > getDefaultSettings().diskBytes {
+		// The image is in memory, and would otherwise keep every block that was ever written.
+		options += ",discard"
+	}
+	n.runInside("mount", "-o", options, n.getPath("disk.img"), n.getPath("disk"))
 }
 
 // unmountDisk returns once the file system has released its device.

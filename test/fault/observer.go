@@ -39,6 +39,8 @@ type Observer struct {
 	Host           string
 	SlotCount      int
 	StoreDirectory string
+	// MaxStoreBytes is that of Usage.
+	MaxStoreBytes int64
 	// ListProcesses returns the IDs of the host's processes.
 	ListProcesses func() []int
 	// IsPaused, if set, reports whether a fault has stopped the host or its agent, but not the observer.
@@ -46,7 +48,7 @@ type Observer struct {
 	// OnStep, if set, is called with each recorded step.
 	OnStep func(Step)
 
-	// processes has a nil value for a process that is not a child of the init of a VM.
+	// processes has a nil value for a process that runs no program of a job.
 	processes map[int]*observedVM
 	usage     Usage
 	// scanTime is when the latest listing of the processes began.
@@ -55,7 +57,8 @@ type Observer struct {
 
 type observedVM struct {
 	statFile *os.File
-	// takesSlot is false for the first rank of a shared VM, for whose slot the main process stands.
+	// takesSlot is false for the first rank of a shared VM, for whose slot the main process stands. It is also
+	// false for a batch job, and for a descendant of a main process, such as a task of a step.
 	takesSlot bool
 	// step is -1 until the process has published one.
 	step int
@@ -82,7 +85,7 @@ func (o *Observer) Run(ctx context.Context) {
 			o.updateProcesses(o.ListProcesses())
 			o.scanTime = scanTime
 		}
-		usage := Usage{Host: o.Host, SlotCount: o.SlotCount, VMCount: o.sampleVMs(), StoreBytes: o.usage.StoreBytes}
+		usage := Usage{Host: o.Host, SlotCount: o.SlotCount, VMCount: o.sampleVMs(), StoreBytes: o.usage.StoreBytes, MaxStoreBytes: o.MaxStoreBytes}
 		if sampleCount%storeStride == 0 {
 			usage.StoreBytes = MeasureAllocatedBytes(o.StoreDirectory)
 		}
@@ -133,7 +136,8 @@ func readGuestPID(pid int) (guestPID, parentPID int) {
 
 func openVM(pid int, previousScanTime time.Time) *observedVM {
 	guestPID, parentPID := readGuestPID(pid)
-	if parentGuestPID, _ := readGuestPID(parentPID); guestPID < sandbox.MainPID || parentGuestPID != 1 {
+	parentGuestPID, _ := readGuestPID(parentPID)
+	if guestPID < sandbox.MainPID || parentGuestPID == 0 {
 		return nil
 	}
 	mainDirectory, err := os.Readlink(fmt.Sprintf("/proc/%d/root%s", parentPID, guest.MainProcessPath))
@@ -147,7 +151,9 @@ func openVM(pid int, previousScanTime time.Time) *observedVM {
 	}
 	mainPID := sandbox.MainPID
 	_, _ = fmt.Sscanf(mainDirectory, "/proc/%d", &mainPID) // A batch job has no such link.
-	return &observedVM{statFile: statFile, takesSlot: guestPID != sandbox.GetMemberPID(mainPID, 0), step: -1, blankTime: previousScanTime}
+	cgroups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
+	takesSlot := parentGuestPID == 1 && guestPID != sandbox.GetMemberPID(mainPID, 0) && !bytes.Contains(cgroups, []byte("-commodity/"))
+	return &observedVM{statFile: statFile, takesSlot: takesSlot, step: -1, blankTime: previousScanTime}
 }
 
 // hasExited is true from the moment at which an exiting process drops its root directory.

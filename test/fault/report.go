@@ -19,6 +19,8 @@ type Report struct {
 	// OperationCounts counts the successful operations by name.
 	OperationCounts      map[string]int
 	FailedOperationCount int
+	// ProductCounts counts the verified products of job scripts by their source.
+	ProductCounts map[string]int
 	// MaxLostIntervals is the most running time that a rollback lost, as a share of the interval.
 	MaxLostIntervals float64
 	PeakStoreBytes   int64
@@ -117,6 +119,9 @@ func (r *Report) Add(other *Report) {
 	for name, count := range other.OperationCounts {
 		r.OperationCounts[name] += count
 	}
+	for source, count := range other.ProductCounts {
+		r.ProductCounts[source] += count
+	}
 	for kind, added := range other.Faults {
 		statistics := r.getStatistics(kind)
 		statistics.Count += added.Count
@@ -142,6 +147,9 @@ func (r *Report) String() string {
 	table.Flush()
 	fmt.Fprintf(&text, "%d faults, %d violations; %d jobs succeeded, %d submissions failed; %d rollbacks lost at most %.2f intervals; operations %v, and %d that failed; largest store %d MiB",
 		faultCount, len(r.Violations), r.JobCount, r.RefusedJobCount, r.RollbackCount, r.MaxLostIntervals, r.OperationCounts, r.FailedOperationCount, r.PeakStoreBytes>>20)
+	if len(r.ProductCounts) > 0 {
+		fmt.Fprintf(&text, "; products %v", r.ProductCounts)
+	}
 	return text.String()
 }
 

@@ -2,14 +2,17 @@ package fault
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +24,26 @@ const (
 	StepperName = "stepper"
 	shapesName  = "shapes.json"
 )
+
+// The files beside the stepper that job scripts need. TaskName is a link to it: the observer takes a
+// process with the stepper's own name for one at step 0.
+const (
+	ScriptName = "script.sh"
+	TaskName   = "task"
+)
+
+// Launch is the command with which a job is submitted.
+type Launch string
+
+// The zero value is `gang run`. All but LaunchBatch run testdata/script.sh.
+const (
+	LaunchBatch            Launch = "batch --requeue"
+	LaunchScript           Launch = "run --once"
+	LaunchPublishingScript Launch = "run --once --publish " + productDirectoryName
+	LaunchSbatch           Launch = "sbatch --wait --output " + sbatchLogName
+)
+
+const sbatchLogName = "sbatch.log"
 
 // Shape holds the parameters of a job that runs testdata/stepper.c.
 type Shape struct {
@@ -36,6 +59,10 @@ type Shape struct {
 	IsComputing bool `json:"is_computing,omitempty"`
 	// HasLargeFiles adds large and shared files, which the ranks read from each other.
 	HasLargeFiles bool `json:"has_large_files,omitempty"`
+	// MemoryMiB is the size of the last rank's large array, of which a sweep rewrites ChangingPercent.
+	MemoryMiB       int    `json:"memory_mib,omitempty"`
+	ChangingPercent int    `json:"changing_percent,omitempty"`
+	Launch          Launch `json:"launch,omitempty"`
 	// Expected is the output under mpirun.
 	Expected Output `json:"expected,omitempty"`
 }
@@ -57,15 +84,49 @@ var FileShapes = []Shape{
 	{RankCount: 4, Seed: 12, StepCount: 250, StepDuration: 40 * time.Millisecond, Interval: 3 * time.Second, HasLargeFiles: true},
 }
 
-func (s Shape) formatArguments(jobNumber int) []string {
-	arguments := strings.Fields(fmt.Sprint(jobNumber, s.Seed, s.StepCount, s.StepDuration.Milliseconds()))
+func (s Shape) isScript() bool { return s.Launch != "" && s.Launch != LaunchBatch }
+
+// countPhases returns 0 unless the job is a script.
+func (s Shape) countPhases() int {
+	if !s.isScript() {
+		return 0
+	}
+	return s.StepCount / phaseStepCount
+}
+
+// formatProgram returns the job's program and its arguments.
+func (s Shape) formatProgram(stepperPath string, jobNumber int) []string {
+	words := strings.Fields(fmt.Sprint(jobNumber, s.Seed, s.StepCount, s.StepDuration.Milliseconds()))
+	if directory := filepath.Dir(stepperPath); s.isScript() {
+		return slices.Concat([]string{filepath.Join(directory, ScriptName), filepath.Join(directory, TaskName)}, words, []string{strconv.Itoa(s.RankCount)})
+	}
 	if s.IsComputing {
-		return append(arguments, "compute")
+		words = append(words, "compute")
 	}
 	if s.HasLargeFiles {
-		return append(arguments, "files")
+		words = append(words, "files")
 	}
-	return arguments
+	if s.MemoryMiB > 0 {
+		words = append(words, fmt.Sprintf("memory=%d,%d", s.MemoryMiB, s.ChangingPercent))
+	}
+	if s.Launch == LaunchBatch {
+		words = append(words, "serial")
+	}
+	return append([]string{stepperPath}, words...)
+}
+
+// formatSubmission returns the arguments of gang that precede the program.
+func (s Shape) formatSubmission(name string, holdsOutput bool) []string {
+	memoryMiB := 128 + s.MemoryMiB
+	switch s.Launch {
+	case LaunchBatch:
+		return strings.Fields(fmt.Sprintf("%s --name %s --memory %dMiB --", s.Launch, name, memoryMiB))
+	case LaunchSbatch:
+		return strings.Fields(fmt.Sprintf("%s --job-name %s --ntasks %d --mem-per-cpu %dM --checkpoint-interval %v", s.Launch, name, s.RankCount, memoryMiB, s.Interval))
+	default:
+		return strings.Fields(fmt.Sprintf("%s --name %s -n %d --memory-per-rank %dMiB --ranks-per-vm %d --checkpoint-interval %v --mitigation %s --saved-output=%t --",
+			cmp.Or(s.Launch, "run"), name, s.RankCount, memoryMiB, max(s.RanksPerVM, 1), s.Interval, s.getMitigation(), holdsOutput))
+	}
 }
 
 func (s Shape) getMitigation() string {
@@ -83,12 +144,19 @@ func RunReference(ctx context.Context, launcher, stepperPath string, shape Shape
 	}
 	defer os.RemoveAll(directory)
 	shape.StepDuration = 0
-	// Each rank gets a file, because mpirun interleaves the ranks' output within lines.
-	arguments := []string{"-outfile-pattern", "stdout.%r", "-n", strconv.Itoa(shape.RankCount), stepperPath}
-	command := exec.CommandContext(ctx, launcher, append(arguments, shape.formatArguments(0)...)...)
+	words := shape.formatProgram(stepperPath, 0)
+	if !shape.isScript() {
+		// Each rank gets a file, because mpirun interleaves the ranks' output within lines.
+		words = append([]string{launcher, "-outfile-pattern", "stdout.%r", "-n", strconv.Itoa(shape.RankCount)}, words...)
+	}
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.Dir = directory
-	if output, err := command.CombinedOutput(); err != nil {
+	output, err := command.CombinedOutput()
+	if err != nil {
 		return nil, fmt.Errorf("%v: %w: %s", command, err, output)
+	}
+	if shape.isScript() {
+		return digestOutput(output, directory), nil
 	}
 	var stdout []byte
 	for rank := range shape.RankCount {
@@ -102,7 +170,7 @@ func RunReference(ctx context.Context, launcher, stepperPath string, shape Shape
 	return digestOutput(stdout, directory), nil
 }
 
-// digestOutput groups the lines of stdout by their first word, the rank.
+// digestOutput groups the lines of stdout by their first word, the rank. It omits the products of a script, which are random.
 func digestOutput(stdout []byte, directory string) Output {
 	contents := map[string][]byte{}
 	for line := range bytes.Lines(stdout) {
@@ -111,10 +179,15 @@ func digestOutput(stdout []byte, directory string) Output {
 		contents[name] = append(contents[name], line...)
 	}
 	// What cannot be read differs from the expected output, which reports it.
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		contents[entry.Name()], _ = os.ReadFile(filepath.Join(directory, entry.Name()))
-	}
+	_ = fs.WalkDir(os.DirFS(directory), ".", func(path string, _ fs.DirEntry, _ error) error {
+		if path == productDirectoryName {
+			return fs.SkipDir
+		}
+		if path != "." {
+			contents[path], _ = os.ReadFile(filepath.Join(directory, path))
+		}
+		return nil
+	})
 	output := Output{}
 	for name, data := range contents {
 		output[name] = fmt.Sprintf("%d bytes, SHA-256 %.8x", len(data), sha256.Sum256(data))

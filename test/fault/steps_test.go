@@ -107,13 +107,13 @@ func (i *injection) armTrigger(number int, job *gangpb.Job, fault stepFault, des
 
 // findFreeHost returns a host with freeCount free slots, other than source, or "".
 func (i *injection) findFreeHost(source string, freeCount int) string {
-	rankCounts := map[string]int{source: slotCount}
+	rankCounts := map[string]int{source: i.slotCount}
 	for _, job := range i.workload.ListJobs() {
 		for _, rank := range job.ListRankPlacements() {
 			rankCounts[rank.Host]++
 		}
 	}
-	if free := slices.DeleteFunc(slices.Clone(i.hosts), func(n *node) bool { return rankCounts[n.name]+freeCount > slotCount }); len(free) > 0 {
+	if free := slices.DeleteFunc(slices.Clone(i.hosts), func(n *node) bool { return rankCounts[n.name]+freeCount > i.slotCount }); len(free) > 0 {
 		return free[i.placementRandom.IntN(len(free))].name
 	}
 	return ""

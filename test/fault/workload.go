@@ -2,6 +2,7 @@ package fault
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +33,10 @@ type Workload struct {
 	GangPath, StepperPath, Directory string
 	// HoldsOutput sets --saved-output. Otherwise lines are printed at once, and their replay must be skipped.
 	HoldsOutput bool
+	// ServerAddress is HOST/PORT of ServeMessages, for job scripts.
+	ServerAddress string
+	// MaxOperationGap is the longest time between two random operations. The default is 2 s.
+	MaxOperationGap time.Duration
 
 	lastJobNumber atomic.Int64
 	// submissionMu is held while submissions are paused.
@@ -55,32 +59,43 @@ func (w *Workload) PauseSubmissions() (resume func()) {
 	return w.submissionMu.Unlock
 }
 
-// RunJob runs one job through an attached `gang run`, and removes it afterward.
+func (w *Workload) getJobDirectory(number int) string {
+	return filepath.Join(w.Directory, fmt.Sprintf("job-%d", number))
+}
+
+// RunJob runs one job through a command that waits for it, and removes it afterward.
 func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
 	w.submissionMu.Lock()
 	number := int(w.lastJobNumber.Add(1))
 	w.submissionMu.Unlock()
 	name := fmt.Sprintf("job-%d", number)
-	directory := filepath.Join(w.Directory, name)
+	directory := w.getJobDirectory(number)
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(ctx, w.GangPath, append([]string{
-		"run", "--config", w.Client.GetConfigPath(), "--name", name, "-n", strconv.Itoa(shape.RankCount), "--memory-per-rank", "128MiB",
-		"--ranks-per-vm", strconv.Itoa(max(shape.RanksPerVM, 1)), "--checkpoint-interval", shape.Interval.String(), "--mitigation", shape.getMitigation(),
-		"--saved-output=" + strconv.FormatBool(w.HoldsOutput), "--", w.StepperPath,
-	}, shape.formatArguments(number)...)...)
+	command := exec.CommandContext(ctx, w.GangPath, slices.Concat(shape.formatSubmission(name, w.HoldsOutput), shape.formatProgram(w.StepperPath, number))...)
+	if shape.isScript() {
+		command.Args = append(command.Args, w.ServerAddress)
+	}
 	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr
+	command.Env = append(command.Environ(), "GANG_CONFIG="+w.Client.GetConfigPath())
 	exit := &Exit{Job: number, Expected: shape.Expected}
 	shape.Expected = nil
 	w.History.Append(Record{Submit: &Submit{Job: number, Shape: shape}})
 
-	stopFollowing := w.followJob(ctx, number, name)
+	stopFollowing, stopWatching := w.followJob(ctx, number, name), w.watchProducts(ctx, number, shape)
 	err := command.Run()
+	stopWatching()
 	stopFollowing()
 	if command.ProcessState == nil {
 		return nil, err
+	}
+	if shape.Launch == LaunchSbatch {
+		// A missing log differs from the expected output, which reports it.
+		log, _ := os.ReadFile(filepath.Join(directory, sbatchLogName))
+		stdout = *bytes.NewBuffer(log)
+		_ = os.Remove(filepath.Join(directory, sbatchLogName))
 	}
 	exit.Code, exit.Stderr, exit.Actual = command.ProcessState.ExitCode(), stderr.String(), digestOutput(stdout.Bytes(), directory)
 	w.History.Append(Record{Exit: exit})
@@ -211,7 +226,7 @@ func (w *Workload) RunLoad(ctx context.Context, shapes []Shape, random *rand.Ran
 			}
 		})
 	}
-	for random != nil && sleepUnlessStopped(ctx, stop, time.Duration(random.Int64N(int64(2*time.Second)))) {
+	for random != nil && sleepUnlessStopped(ctx, stop, time.Duration(random.Int64N(int64(cmp.Or(w.MaxOperationGap, 2*time.Second))))) {
 		if number, job := w.PickRunningJob(random); job != nil {
 			name := []string{OperationMigrate, OperationMigrate, OperationCheckpoint}[random.IntN(3)]
 			operation := Operation{Job: number, Name: name, Rank: random.IntN(job.Spec.CountRanks())}

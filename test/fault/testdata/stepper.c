@@ -1,10 +1,12 @@
-// stepper is the MPI program of the fault tests: stepper JOB_NUMBER SEED STEP_COUNT STEP_MILLISECONDS [compute|files]
+// stepper is the MPI program of the fault tests: stepper JOB_NUMBER SEED STEP_COUNT STEP_MILLISECONDS [OPTION...]
 //
 // Its output depends only on SEED, STEP_COUNT and the rank count. Every message, memory page and
 // file that a step reads feeds a digest, so state that is lost or applied twice changes the output.
 // Messages are in flight during each step's sleep, where most cuts fall. With "compute", that time is
 // CPU time instead, so that noise slows the rank. With "files", the ranks also write large and shared
-// files, and read what the others wrote.
+// files, and read what the others wrote. "memory=MEBIBYTES,CHANGING_PERCENT" adds the array of large_memory.h,
+// which has that size in the last rank and 40% of it in the others. "serial" makes no MPI call, and
+// "first=N" adds N to the steps in the process name.
 //
 // Up to MAX_PEERS ranks exchange messages in all pairs. A larger gang is a torus, and writes files
 // and standard output rarely, as a model does.
@@ -39,7 +41,7 @@ enum {
 static uint64_t memory[PAGE_COUNT * PAGE_WORDS];
 static uint64_t outgoing[MAX_PEERS][LARGE_MESSAGE_WORDS], incoming[LARGE_MESSAGE_WORDS];
 static uint64_t seed, digest;
-static int rank, rank_count, step, peers[MAX_PEERS], peer_count;
+static int rank, rank_count = 1, step, first_step, peers[MAX_PEERS], peer_count;
 
 static void require(int condition, const char *description) {
   if (!condition) {
@@ -52,6 +54,8 @@ static uint64_t mix(uint64_t a, uint64_t b) {
   uint64_t x = (a ^ (b + 0x9e3779b97f4a7c15u)) * 0xbf58476d1ce4e5b9u;
   return x ^ (x >> 29);
 }
+
+#include "large_memory.h"
 
 static uint64_t get_message_key(int source, int destination) {
   return mix(mix(seed, step), source * MAX_RANKS + destination);
@@ -177,22 +181,32 @@ static void compute_milliseconds(int milliseconds) {
 
 static void publish_step(int job_number) {
   char name[32];
-  snprintf(name, sizeof name, "@%05x%02x%06x", job_number, rank, step);
+  snprintf(name, sizeof name, "@%05x%02x%06x", job_number, rank, first_step + step);
   prctl(PR_SET_NAME, name);
 }
 
 int main(int argc, char **argv) {
-  MPI_Init(&argc, &argv);
-  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
-  require((argc == 5 || argc == 6) && rank_count <= MAX_RANKS, "check of the arguments");
+  int is_computing = 0, has_large_files = 0, is_serial = 0, mebibytes = 0, changing_percent = 0;
+  for (int index = 5; index < argc; index++) {
+    is_computing |= strcmp(argv[index], "compute") == 0;
+    has_large_files |= strcmp(argv[index], "files") == 0;
+    is_serial |= strcmp(argv[index], "serial") == 0;
+    sscanf(argv[index], "memory=%d,%d", &mebibytes, &changing_percent);
+    sscanf(argv[index], "first=%d", &first_step);
+  }
+  if (!is_serial) {
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
+  }
+  require(argc >= 5 && rank_count <= MAX_RANKS, "check of the arguments");
   int job_number = atoi(argv[1]), step_count = atoi(argv[3]), step_milliseconds = atoi(argv[4]);
   int file_interval = rank_count <= MAX_PEERS ? 4 : 200, print_interval = rank_count <= MAX_PEERS ? 1 : 50;
-  int is_computing = argc == 6 && strcmp(argv[5], "compute") == 0, has_large_files = argc == 6 && strcmp(argv[5], "files") == 0;
-  select_peers();
+  if (!is_serial) select_peers();
   seed = strtoull(argv[2], NULL, 10);
   digest = mix(seed, rank);
   for (int index = 0; index < PAGE_COUNT * PAGE_WORDS; index++) memory[index] = mix(digest, index);
+  if (mebibytes > 0) create_large_memory(rank == rank_count - 1 ? mebibytes : mebibytes * 2 / 5, changing_percent);
 
   char name[32];
   snprintf(name, sizeof name, "rank-%d.log", rank);
@@ -209,23 +223,25 @@ int main(int argc, char **argv) {
     send_messages(requests);
     (is_computing ? compute_milliseconds : sleep_milliseconds)(step_milliseconds);
     receive_messages();
-    MPI_Waitall(peer_count, requests, statuses);
+    if (!is_serial) MPI_Waitall(peer_count, requests, statuses);
     update_memory();
+    if (mebibytes > 0) update_large_memory();
     if (step % file_interval == 0) update_files(log_descriptor, shared_descriptor);
     if (step % 100 == 0 && rank == 0) create_history_file();
     // The Allreduce of each step separates the writes from the reads.
     if (has_large_files && step % LARGE_FILE_INTERVAL == 0) write_large_files(record_descriptor);
     if (has_large_files && step % LARGE_FILE_INTERVAL == 2 && step > LARGE_FILE_INTERVAL) read_large_files(record_descriptor);
-    uint64_t combined;
-    MPI_Allreduce(&digest, &combined, 1, MPI_UINT64_T, MPI_BXOR, MPI_COMM_WORLD);
+    uint64_t combined = digest;
+    if (!is_serial) MPI_Allreduce(&digest, &combined, 1, MPI_UINT64_T, MPI_BXOR, MPI_COMM_WORLD);
     digest = mix(digest, combined);
     if (step % print_interval == 0) printf("%d step %d %016" PRIx64 "\n", rank, step, digest);
     publish_step(job_number);
   }
 
   for (int index = 0; index < PAGE_COUNT * PAGE_WORDS; index++) digest = mix(digest, memory[index]);
+  if (mebibytes > 0) digest_large_memory();
   printf("%d memory %016" PRIx64 "\n", rank, digest);
   require(close(log_descriptor) == 0 && close(shared_descriptor) == 0, "close");
-  MPI_Finalize();
+  if (!is_serial) MPI_Finalize();
   return 0;
 }
