@@ -21,11 +21,11 @@ func (g *gangNode) runFileJob(ctx context.Context) error {
 	}
 	const name = "files"
 	program, sizes := filepath.Join(filepath.Dir(g.model), "file_speed"), harness.SplitList(g.fileSizes)
-	command := g.client.NewCommand(ctx, slices.Concat(
+	command := g.Client.NewCommand(ctx, slices.Concat(
 		[]string{"run", "-n", strconv.Itoa(g.rankCount), "--name", name, "--memory-per-rank", g.getMemoryLimit()}, g.runFlags, []string{"--", program}, sizes)...)
 	var inputError, outputError error
-	command.Dir, inputError = os.MkdirTemp(g.directory, name)
-	outputDirectory, outputError := os.MkdirTemp(g.directory, name)
+	command.Dir, inputError = os.MkdirTemp(g.Directory, name)
+	outputDirectory, outputError := os.MkdirTemp(g.Directory, name)
 	if err := errors.Join(inputError, outputError); err != nil {
 		return err
 	}
@@ -36,11 +36,11 @@ func (g *gangNode) runFileJob(ctx context.Context) error {
 		return fmt.Errorf("job %s: %w: %s", name, err, harness.GetTail([]byte(stderr.String())))
 	}
 	startTime := time.Now()
-	if _, err := g.client.Run(ctx, "fetch", name, outputDirectory); err != nil {
+	if _, err := g.Client.Run(ctx, "fetch", name, outputDirectory); err != nil {
 		return err
 	}
 	fmt.Printf("fetch of %d files of %s MiB: %.2f s\n", g.rankCount, sizes[0], time.Since(startTime).Seconds())
-	events, err := g.client.SaveEvents(ctx, g.getResultPath(g.run, "events.json"))
+	events, err := g.Client.SaveEvents(ctx, g.getResultPath(g.run, "events.json"))
 	for _, event := range events {
 		if event.Type == "checkpoint_committed" {
 			fmt.Printf("checkpoint of %.0f MiB: pause %.3f s\n", event.StoredBytes/mebibyte, event.PauseSeconds)

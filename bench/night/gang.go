@@ -14,37 +14,56 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
+	"github.com/gang-cluster/gang/bench/internal/nodes"
 )
+
+// gangNode is a node in one run of the binary under test.
+type gangNode struct {
+	*node
+	nodes.Member
+	run runSpec
+}
+
+func (n *node) listAgentFlags() (flags []string) {
+	if n.reservedMemory != "" {
+		flags = append(flags, "--reserved-memory", n.reservedMemory)
+	}
+	if n.sharesCPUs {
+		flags = append(flags, "--shared-cpus", "--reserved-cpus", strconv.Itoa(n.countRanksPerHost()))
+	}
+	return append(flags, n.agentFlags...)
+}
 
 func getJobName(jobIndex int) string { return fmt.Sprint("ocean-", jobIndex) }
 
 func (n *node) runUnderGang(ctx context.Context, run runSpec) (result runResult, err error) {
-	g := &gangNode{node: n, run: run, directory: filepath.Join(n.dataDirectory, run.name)}
-	g.client = harness.Cluster{Binary: run.binary, Directory: filepath.Join(g.directory, "manager")}
-	defer func() { err = errors.Join(err, g.stop()) }()
+	g := &gangNode{node: n, run: run}
+	g.Member = nodes.Member{Peers: n.peers, Directory: filepath.Join(n.dataDirectory, run.name), LogPrefix: n.getResultPath(run, ""), AgentFlags: n.listAgentFlags()}
+	g.Client = harness.Cluster{Binary: run.binary, Directory: filepath.Join(g.Directory, "manager")}
+	defer func() { err = errors.Join(err, g.Stop()) }()
 	if n.isControl() && os.Getenv(localNetworkVariable) != "" {
 		// The manager's node would have a disk of its own. Beside the saves of all hosts, its syncs take seconds.
-		if g.client.Directory, err = os.MkdirTemp("/dev/shm", "night-manager-"); err != nil {
+		if g.Client.Directory, err = os.MkdirTemp("/dev/shm", "night-manager-"); err != nil {
 			return result, err
 		}
 	}
-	if err := g.startCluster(ctx); err != nil {
+	if err := g.Start(ctx); err != nil {
 		return result, err
 	}
 	if run.measuresFiles {
-		return result, errors.Join(g.runFileJob(ctx), n.peers.waitForAll())
+		return result, errors.Join(g.runFileJob(ctx), n.peers.WaitForAll())
 	}
 	result = runResult{runSpec: run}
 	err = g.runJobs(ctx, &result)
 	if n.isControl() {
-		events, eventsError := g.client.SaveEvents(context.WithoutCancel(ctx), n.getResultPath(run, "events.json"))
+		events, eventsError := g.Client.SaveEvents(context.WithoutCancel(ctx), n.getResultPath(run, "events.json"))
 		for index := range result.jobs {
 			result.jobs[index].events = selectJobEvents(events, result.jobs[index].status.ID)
 		}
 		err = errors.Join(err, eventsError)
 	}
 	if err == nil {
-		err = n.peers.waitForAll()
+		err = n.peers.WaitForAll()
 	}
 	return result, err
 }
@@ -65,7 +84,7 @@ func (g *gangNode) runJobs(ctx context.Context, result *runResult) (err error) {
 			return err
 		}
 	}
-	if s, err = broadcastValue(g.peers, s); err != nil {
+	if s, err = nodes.BroadcastValue(g.peers, s); err != nil {
 		return err
 	}
 	result.origin = s.Origin
@@ -98,15 +117,15 @@ func (g *gangNode) listRunArguments(jobIndex int) []string {
 // runJob takes the step times from the job's log, which holds only the history that survived.
 func (g *gangNode) runJob(ctx context.Context, jobIndex int, stderr *jobOutput, result *jobResult) (err error) {
 	name := getJobName(jobIndex)
-	command := g.client.NewCommand(ctx, g.listRunArguments(jobIndex)...)
-	if command.Dir, err = os.MkdirTemp(g.directory, name); err != nil {
+	command := g.Client.NewCommand(ctx, g.listRunArguments(jobIndex)...)
+	if command.Dir, err = os.MkdirTemp(g.Directory, name); err != nil {
 		return err
 	}
 	command.Stderr, result.submit = stderr, time.Now()
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("job %s: %w: %s", name, err, harness.GetTail([]byte(stderr.String())))
 	}
-	logs, logged := g.client.NewCommand(ctx, "logs", name), newJobOutput()
+	logs, logged := g.Client.NewCommand(ctx, "logs", name), newJobOutput()
 	logs.Stderr = logged
 	stdout, logsError := logs.Output()
 	logFile, fileError := os.ReadFile(filepath.Join(command.Dir, "model.log"))
@@ -121,7 +140,7 @@ func (g *gangNode) runJob(ctx context.Context, jobIndex int, stderr *jobOutput, 
 	}
 	// A rollback to a cut before the first step repeats that too, which must not hide the lost time.
 	result.steps[0] = harness.ParseSteps(stderr.String())[0]
-	result.status, err = g.client.GetJob(ctx, name)
+	result.status, err = g.Client.GetJob(ctx, name)
 	return err
 }
 
@@ -133,7 +152,7 @@ func (g *gangNode) createSchedule(ctx context.Context, outputs []*jobOutput, res
 		if err := stderr.waitForText(ctx, firstStepText); err != nil {
 			return s, err
 		}
-		job, err := g.client.WaitUntilRunning(ctx, getJobName(index))
+		job, err := g.Client.WaitUntilRunning(ctx, getJobName(index))
 		if err != nil {
 			return s, err
 		}
@@ -145,7 +164,9 @@ func (g *gangNode) createSchedule(ctx context.Context, outputs []*jobOutput, res
 	for nodeIndex := 1; nodeIndex < g.countNodes(); nodeIndex++ {
 		s.NodeIndexes = append(s.NodeIndexes, nodeIndex)
 	}
-	slices.SortStableFunc(s.NodeIndexes, func(a, b int) int { return cmp.Compare(rankCounts[getHostName(b)], rankCounts[getHostName(a)]) })
+	slices.SortStableFunc(s.NodeIndexes, func(a, b int) int {
+		return cmp.Compare(rankCounts[nodes.GetHostName(b)], rankCounts[nodes.GetHostName(a)])
+	})
 	s.Origin = time.Now()
 	return s, nil
 }
@@ -156,12 +177,12 @@ func (g *gangNode) runLoad(ctx context.Context, e episode, load harness.Load) (h
 	}
 	var flags []string
 	if g.batchHostFlag != "" {
-		flags = []string{"--" + g.batchHostFlag, getHostName(g.nodeIndex)}
+		flags = []string{"--" + g.batchHostFlag, nodes.GetHostName(g.nodeIndex)}
 	}
-	result, err := g.client.RunBatch(ctx, load, flags...)
+	result, err := g.Client.RunBatch(ctx, load, flags...)
 	if err != nil && ctx.Err() == nil {
 		// The host failure can end a batch job. All of its work counts as lost.
-		fmt.Printf("a batch job on %s failed: %v\n", getHostName(g.nodeIndex), err)
+		fmt.Printf("a batch job on %s failed: %v\n", nodes.GetHostName(g.nodeIndex), err)
 	}
 	return result, nil
 }

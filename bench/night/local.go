@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gang-cluster/gang/bench/internal/nodes"
 	"github.com/gang-cluster/gang/internal/base/config"
 	"github.com/gang-cluster/gang/internal/host/machine"
 )
@@ -29,7 +30,7 @@ func getLocalAddress(nodeIndex int) string { return fmt.Sprintf("203.0.113.%d", 
 // newNodeCommand runs this program again, in a new network namespace.
 func newNodeCommand(ctx context.Context, cpus []int, arguments ...string) (*exec.Cmd, error) {
 	program, err := os.Executable()
-	command := newChildCommand(ctx, slices.Concat([]string{"taskset", "--cpu-list", config.CPUList(cpus).String(), program}, os.Args[1:], arguments)...)
+	command := nodes.NewChildCommand(ctx, slices.Concat([]string{"taskset", "--cpu-list", config.CPUList(cpus).String(), program}, os.Args[1:], arguments)...)
 	command.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), localNetworkVariable+"=1"), os.Stdout, os.Stderr
 	return command, err
@@ -73,7 +74,7 @@ func runLocalNodes(ctx context.Context, o options) error {
 	}
 	if err == nil {
 		// The manager and the clients stay off the ranks' CPUs.
-		err = runCommands(fmt.Sprintf("taskset --all-tasks --pid --cpu-list %s %d", config.CPUList(slices.Compact(controlCPUs)), os.Getpid()))
+		err = nodes.RunCommands(fmt.Sprintf("taskset --all-tasks --pid --cpu-list %s %d", config.CPUList(slices.Compact(controlCPUs)), os.Getpid()))
 	}
 	if err == nil {
 		err = runNode(ctx, o)
@@ -85,11 +86,11 @@ func runLocalNodes(ctx context.Context, o options) error {
 }
 
 func createBridge(o options) error {
-	err := runCommands("ip link set lo up", "ip link add name bridge0 type bridge", "ip address add "+getLocalAddress(0)+"/24 dev bridge0", "ip link set bridge0 up")
+	err := nodes.RunCommands("ip link set lo up", "ip link add name bridge0 type bridge", "ip address add "+getLocalAddress(0)+"/24 dev bridge0", "ip link set bridge0 up")
 	if err != nil || !isLimited(o.sharedLinkRate) {
 		return err
 	}
-	return runCommands("ip link add name shared0 txqueuelen 10000 type ifb", "ip link set shared0 up",
+	return nodes.RunCommands("ip link add name shared0 txqueuelen 10000 type ifb", "ip link set shared0 up",
 		fmt.Sprintf("tc qdisc add dev shared0 root tbf rate %s %s", o.sharedLinkRate, queueSettings))
 }
 
@@ -114,5 +115,5 @@ func startLocalHost(ctx context.Context, o options, hosts *errgroup.Group, nodeI
 		limit := fmt.Sprintf(" root tbf rate %s %s", o.linkRate, queueSettings)
 		lines = append(lines, "tc qdisc add dev "+port+limit, inHost+"tc qdisc add dev eth0"+limit)
 	}
-	return runCommands(append(lines, inHost+"ip link set lo up", inHost+"ip address add "+getLocalAddress(nodeIndex)+"/24 dev eth0", inHost+"ip link set eth0 up")...)
+	return nodes.RunCommands(append(lines, inHost+"ip link set lo up", inHost+"ip address add "+getLocalAddress(nodeIndex)+"/24 dev eth0", inHost+"ip link set eth0 up")...)
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
+	"github.com/gang-cluster/gang/bench/internal/nodes"
 	"github.com/gang-cluster/gang/internal/host/mpienv"
 )
 
@@ -61,7 +62,7 @@ func (n *node) runUnderMPI(ctx context.Context, run runSpec) (result runResult, 
 	defer cancel()
 	jobs, ports, err := n.startLaunchers(ctx, run)
 	if err == nil {
-		ports, err = broadcastValue(n.peers, ports)
+		ports, err = nodes.BroadcastValue(n.peers, ports)
 	}
 	if err != nil {
 		return result, err
@@ -78,7 +79,7 @@ func (n *node) runUnderMPI(ctx context.Context, run runSpec) (result runResult, 
 	for nodeIndex := 1; nodeIndex < n.countNodes(); nodeIndex++ {
 		s.NodeIndexes = append(s.NodeIndexes, nodeIndex)
 	}
-	if s, err = broadcastValue(n.peers, s); err != nil {
+	if s, err = nodes.BroadcastValue(n.peers, s); err != nil {
 		return result, err
 	}
 	runLoad := runOutsideLoad
@@ -118,7 +119,7 @@ func (n *node) waitForPlainJobs(ctx context.Context, run runSpec, jobs []plainJo
 		_, stdout, _ := strings.Cut(job.stdout.String(), "HYDRA_LAUNCH_END\n")
 		result := jobResult{submit: job.submit, stdout: stdout}
 		for _, ranks := range n.listRankRanges(index) {
-			result.firstHosts = append(result.firstHosts, slices.Repeat([]string{getHostName(ranks.nodeIndex)}, ranks.rankCount)...)
+			result.firstHosts = append(result.firstHosts, slices.Repeat([]string{nodes.GetHostName(ranks.nodeIndex)}, ranks.rankCount)...)
 		}
 		results = append(results, result)
 		if results[index].steps, err = n.recordSteps(run, index, job.stderr.String()); err != nil {
@@ -136,11 +137,11 @@ func (n *node) startLaunchers(ctx context.Context, run runSpec) (jobs []plainJob
 	for jobIndex := 0; n.isControl() && jobIndex < n.jobCount; jobIndex++ {
 		var hosts []string
 		for _, ranks := range n.listRankRanges(jobIndex) {
-			hosts = append(hosts, joinAddress(n.addresses[ranks.nodeIndex], ranks.rankCount))
+			hosts = append(hosts, nodes.JoinAddress(n.peers.Addresses[ranks.nodeIndex], ranks.rankCount))
 		}
 		job := plainJob{stdout: newJobOutput(), stderr: newJobOutput(), submit: time.Now()}
 		job.launcher = exec.CommandContext(ctx, n.mpiexec, slices.Concat([]string{
-			"-launcher", "manual", "-localhost", n.addresses[0], "-hosts", strings.Join(hosts, ","), "-n", strconv.Itoa(n.rankCount), "-genvnone",
+			"-launcher", "manual", "-localhost", n.peers.Addresses[0], "-hosts", strings.Join(hosts, ","), "-n", strconv.Itoa(n.rankCount), "-genvnone",
 			"sh", "-c", `cd "$NIGHT_DIRECTORY" && ` + pinScript, "sh", n.model,
 		}, n.listModelArguments(stepCount))...)
 		job.launcher.Dir, job.launcher.Stdout, job.launcher.Stderr = "/", job.stdout, job.stderr
@@ -160,10 +161,10 @@ func (n *node) startLaunchers(ctx context.Context, run runSpec) (jobs []plainJob
 
 // startProxies starts this host's part of each job, as mpiexec would through ssh.
 func (n *node) startProxies(run runSpec, ports []string) (stop func(), err error) {
-	var proxies []daemon
+	var proxies []nodes.Daemon
 	stop = func() {
 		for _, proxy := range proxies {
-			proxy.stop(syscall.SIGKILL)
+			proxy.Stop(syscall.SIGKILL)
 		}
 	}
 	for jobIndex, port := range ports {
@@ -172,13 +173,13 @@ func (n *node) startProxies(run runSpec, ports []string) (stop func(), err error
 				continue
 			}
 			// The PID namespace ends the ranks with their proxy.
-			command := exec.Command("hydra_pmi_proxy", "--control-port", n.addresses[0]+":"+port, "--rmk", "user", "--launcher", "manual", "--demux", "poll",
+			command := exec.Command("hydra_pmi_proxy", "--control-port", n.peers.Addresses[0]+":"+port, "--rmk", "user", "--launcher", "manual", "--demux", "poll",
 				"--pgid", "0", "--retries", "10", "--usize", "-2", "--pmi-port", "0", "--gpus-per-proc", "-2", "--proxy-id", strconv.Itoa(proxyID))
 			command = exec.Command("unshare", append([]string{"--pid", "--fork", "--kill-child", "--mount-proc"}, command.Args...)...)
 			if command.Env, err = n.listProxyEnvironment(ranks); err != nil {
 				return stop, err
 			}
-			proxy, err := startDaemon(command, n.getResultPath(run, getHostName(n.nodeIndex)+".log"))
+			proxy, err := nodes.StartDaemon(command, n.getResultPath(run, nodes.GetHostName(n.nodeIndex)+".log"))
 			if proxies = append(proxies, proxy); err != nil {
 				return stop, err
 			}
@@ -189,7 +190,7 @@ func (n *node) startProxies(run runSpec, ports []string) (stop func(), err error
 
 // listProxyEnvironment has the MPI settings of a rank under gang.
 func (n *node) listProxyEnvironment(ranks rankRange) ([]string, error) {
-	device, deviceError := findInterface(n.addresses[n.nodeIndex])
+	device, deviceError := findInterface(n.peers.Addresses[n.nodeIndex])
 	directory, directoryError := os.MkdirTemp(n.dataDirectory, "job-")
 	var cpus []string
 	for index := range ranks.rankCount {

@@ -9,19 +9,16 @@ import (
 	"path/filepath"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
+	"github.com/gang-cluster/gang/bench/internal/nodes"
 	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
 // node is this instance's part of the benchmark.
 type node struct {
 	options
-	peers peerGroup
+	peers nodes.Group
 	cpus  []int
-	// addresses is by node index.
-	addresses []string
 }
-
-func getHostName(nodeIndex int) string { return fmt.Sprintf("host-%02d", nodeIndex) }
 
 func (n *node) isControl() bool { return n.nodeIndex == 0 }
 
@@ -41,10 +38,7 @@ func runNode(ctx context.Context, o options) (err error) {
 	if n.cpus, err = machine.ListCPUs(); err != nil {
 		return err
 	}
-	if n.peers, err = joinPeers(ctx, o); err != nil {
-		return err
-	}
-	if n.addresses, err = gatherValues(n.peers, n.peers.getOwnAddress()); err != nil {
+	if n.peers, err = nodes.Join(ctx, o.controlAddress, o.nodeIndex, o.countNodes()); err != nil {
 		return err
 	}
 	limits, err := n.measureRoofline(ctx)
@@ -88,6 +82,6 @@ func (n *node) agreeOnStepCount(quiet runResult) (err error) {
 		// The first step of a large rank takes seconds, which would dominate a mean.
 		n.stepCount = int(math.Ceil(n.duration.Seconds() / harness.GetQuantile(quiet.jobs[0].steps.ListSeconds(), 0.5)))
 	}
-	n.stepCount, err = broadcastValue(n.peers, n.stepCount)
+	n.stepCount, err = nodes.BroadcastValue(n.peers, n.stepCount)
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
+	"github.com/gang-cluster/gang/bench/internal/nodes"
 )
 
 // workersPerCPU leaves a rank a third of its CPU.
@@ -84,7 +85,7 @@ func (n *node) startNoise(ctx context.Context, m mode, s schedule, runLoad loadR
 			started.mu.Lock()
 			defer started.mu.Unlock()
 			started.results = append(started.results, episodeResult{
-				Load: load, Host: getHostName(n.nodeIndex), IsCommodity: e.IsCommodity, HadRanks: len(rankCPUs)+len(n.listRankCPUs()) > 0,
+				Load: load, Host: nodes.GetHostName(n.nodeIndex), IsCommodity: e.IsCommodity, HadRanks: len(rankCPUs)+len(n.listRankCPUs()) > 0,
 				IsComplete: ctx.Err() == nil, ReceivedSeconds: outcome.ReceivedSeconds, LoadStart: outcome.Start,
 			})
 			return err
@@ -124,7 +125,7 @@ func (n *node) listRankCPUs() (cpus []int) {
 
 // finishNoise waits until the jobs have ended, and returns the episodes of all nodes by start time.
 func (n *node) finishNoise(running *noise) ([]episodeResult, error) {
-	err := n.peers.waitForAll()
+	err := n.peers.WaitForAll()
 	running.cancel()
 	if loadError := running.loads.Wait(); err == nil {
 		err = loadError
@@ -132,6 +133,6 @@ func (n *node) finishNoise(running *noise) ([]episodeResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	byNode, err := gatherValues(n.peers, running.results)
+	byNode, err := nodes.GatherValues(n.peers, running.results)
 	return slices.SortedFunc(slices.Values(slices.Concat(byNode...)), func(a, b episodeResult) int { return a.Start.Compare(b.Start) }), err
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
+	"github.com/gang-cluster/gang/bench/internal/nodes"
 )
 
 const (
@@ -36,23 +37,23 @@ func (r roofline) getSaveRate() float64 { return min(r.LinkRate, r.DiskRate) }
 
 // measureRoofline returns the slowest link and disk among the hosts that are no spares. Each sends to the next.
 func (n *node) measureRoofline(ctx context.Context) (own roofline, err error) {
-	listener, err := net.Listen("tcp4", joinAddress("", rooflinePort))
+	listener, err := net.Listen("tcp4", nodes.JoinAddress("", nodes.RooflinePort))
 	if err != nil {
 		return own, err
 	}
 	defer listener.Close()
-	if err := n.peers.waitForAll(); err != nil {
+	if err := n.peers.WaitForAll(); err != nil {
 		return own, err
 	}
 	if n.nodeIndex >= 1 && n.nodeIndex <= n.hostCount {
-		if own.LinkRate, err = measureLink(ctx, listener, joinAddress(n.addresses[1+n.nodeIndex%n.hostCount], rooflinePort)); err != nil {
+		if own.LinkRate, err = measureLink(ctx, listener, nodes.JoinAddress(n.peers.Addresses[1+n.nodeIndex%n.hostCount], nodes.RooflinePort)); err != nil {
 			return own, err
 		}
 		if own.DiskRate, err = measureDisk(); err != nil {
 			return own, err
 		}
 	}
-	all, err := gatherValues(n.peers, own)
+	all, err := nodes.GatherValues(n.peers, own)
 	if err != nil {
 		return own, err
 	}

@@ -1,4 +1,4 @@
-package main
+package nodes
 
 import (
 	"context"
@@ -20,8 +20,8 @@ const (
 	pollInterval   = 100 * time.Millisecond
 )
 
-// runCommands runs each line, whose words are separated by spaces.
-func runCommands(lines ...string) error {
+// RunCommands runs each line, whose words are separated by spaces.
+func RunCommands(lines ...string) error {
 	for _, line := range lines {
 		words := strings.Fields(line)
 		if output, err := exec.Command(words[0], words[1:]...).CombinedOutput(); err != nil {
@@ -31,8 +31,8 @@ func runCommands(lines ...string) error {
 	return nil
 }
 
-// newChildCommand returns a command that gets SIGTERM when ctx or this process ends.
-func newChildCommand(ctx context.Context, words ...string) *exec.Cmd {
+// NewChildCommand returns a command that gets SIGTERM when ctx or this process ends.
+func NewChildCommand(ctx context.Context, words ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
@@ -40,24 +40,24 @@ func newChildCommand(ctx context.Context, words ...string) *exec.Cmd {
 	return command
 }
 
-// daemon is a child process that runs until it is stopped.
-type daemon struct {
+// Daemon is a child process that runs until it is stopped.
+type Daemon struct {
 	command *exec.Cmd
 }
 
-// startDaemon appends the command's output to logPath.
-func startDaemon(command *exec.Cmd, logPath string) (daemon, error) {
+// StartDaemon appends the command's output to logPath.
+func StartDaemon(command *exec.Cmd, logPath string) (Daemon, error) {
 	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	if err != nil {
-		return daemon{}, err
+		return Daemon{}, err
 	}
 	defer log.Close()
 	command.Stdout, command.Stderr = log, log
-	return daemon{command}, command.Start()
+	return Daemon{command}, command.Start()
 }
 
-// stop sends signal, and returns when the process has exited. It accepts one that does not run.
-func (d daemon) stop(signal syscall.Signal) {
+// Stop sends signal, and returns when the process has exited. It accepts one that does not run.
+func (d Daemon) Stop(signal syscall.Signal) {
 	if d.command == nil || d.command.Process == nil || d.command.Process.Signal(signal) != nil {
 		return
 	}
