@@ -68,3 +68,11 @@ The modelled hosts are the limit on one machine. Their stores open a TLS connect
 
 Descriptors show no trend. The managers' growth is probably Raft's log, which is bounded; the run predates the compression of records. 100 MiB for each agent is not explained.
 There were 113 restarts for 111 requests, 110 holds and 35 aborted cuts. Other runs saturated those CPUs for part of the time; I did not trace them.
+
+## The question for separate machines
+
+Do 4,920 real ranks launch in 20 s, pause for under 1 s and recover in 30 s, with verified output? One machine cannot answer it: 4,920 ranks need about 300 GiB,
+and hosts that share a kernel also share its locks. NOAA's job has 120 ranks on a host, so the smallest cluster is 41 hosts, a spare, and a machine for the manager and the client.
+With 8 cores each, a core has 15 ranks, where NOAA's has one. The ranks sleep, so that slows only what is bound by CPU time: at 256 ranks, a launch took 167 ms for each rank, a cut's pause about 15 and a restart 130.
+That predicts 2.5, 0.2 and 2 s, and whatever grows with the width comes on top. The answer is yes if the first step ends within 20 s of `gang run`, the second checkpoint stalls the job for under 1 s,
+and both `gang restart` and a silent power loss stall it for under 30 s. `bench/wide` was rehearsed with 120 ranks in five network namespaces.
