@@ -49,9 +49,12 @@ func (r *Rank) waitForExit(machine *vm.VM) {
 	r.recordExit(exit)
 }
 
+// recordExit holds the lock throughout, because a Stop that follows the published exit must not discard the VM's unsent bytes.
 func (r *Rank) recordExit(exit *workerpb.RankExit) {
-	r.publishExit(exit)
+	r.mu.Lock()
+	r.exit = cmp.Or(r.exit, exit)
 	close(r.exited)
+	r.mu.Unlock()
 	r.group.config.OnExit()
 }
 
