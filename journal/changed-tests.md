@@ -128,3 +128,6 @@ A fifth pass (model-labelled) read the changes from d973bef to 3c757125. It ran 
 | The agent's event queue and record copies, the leader's batch jobs, the sandbox's equal replacement | Assert the new behavior | As strict for the new design |
 | Seven other reproducers, the model tests of files, `TestVerifyCounters`, `TestWaitState`, the VM's round trips | More cases | Stricter |
 | `checkpoints/large-rank-survives-prestaging` | Allocates after the first cut; one attempt instead of three | Stricter |
+
+`TestPriorityOfAUserOrdersTheQueueButPreemptsNoOtherUser` first lifts the default limit on priorities, which is the upgrade step in the changelog. Its assertions are the same.
+`TestDefaultPriorityLimitOrdersOnlyTheOwnersJobs` covers the new default.

@@ -21,6 +21,6 @@ A job preempts its owner's jobs. It preempts others' if an administrator set its
 `--preempting-users`. The scheduler's cache of requests that did not fit includes that right in its key, or a job without it would hide
 the victims from an equal job behind it.
 
-## What remains
+## What remained
 
-A user can still choose a value so high that the job goes first and is never a victim. An administrator can lower it.
+A user could still choose a value so high that the job went first and was never a victim. [limits-and-usage.md](limits-and-usage.md) ended that.

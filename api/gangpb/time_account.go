@@ -41,12 +41,17 @@ func (x *TimeAccount) ListLosses() []Loss {
 	}
 }
 
+// SumLostSeconds returns the total of ListLosses.
+func (x *TimeAccount) SumLostSeconds() (seconds float64) {
+	for _, loss := range x.ListLosses() {
+		seconds += loss.Seconds
+	}
+	return seconds
+}
+
 // GetGoodput returns the productive share of the time. isKnown is false if no time has passed.
 func (x *TimeAccount) GetGoodput() (goodput float64, isKnown bool) {
-	totalSeconds := x.GetProductiveSeconds()
-	for _, loss := range x.ListLosses() {
-		totalSeconds += loss.Seconds
-	}
+	totalSeconds := x.GetProductiveSeconds() + x.SumLostSeconds()
 	if totalSeconds <= 0 {
 		return 0, false
 	}

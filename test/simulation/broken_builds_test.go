@@ -130,6 +130,12 @@ var brokenWaits = []struct {
 	{"FindsItsImages", brokenBuild{"fetch nothing during the wait", "standby: .* has not fetched", []mutation.Substitution{
 		{File: leaderDirectory + "standby.go", Old: "if planned == nil ||", New: "if planned == nil || len(planned) > 0 ||"},
 	}}},
+	{"SchedulesWithLimits", brokenBuild{"free the quota of a recovering job", "limits: .* starts with", []mutation.Substitution{
+		{File: leaderDirectory + "quotas.go", Old: "if isActive(j.Job) { set.getDemand", New: "if j.isPlaced() { set.getDemand"},
+	}}},
+	{"SchedulesWithLimits", brokenBuild{"forget the limits at a failover", "limits: .* starts with", []mutation.Substitution{
+		{File: leaderDirectory + "core.go", Old: "newLimitTable(snapshot.GetLimits())", New: "newLimitTable(nil)"},
+	}}},
 	{"RepairDoesNotWait", brokenBuild{"repair only after the eviction", ".* passed without two copies", []mutation.Substitution{
 		{File: leaderDirectory + "repair.go", Old: "(!h.isAbsent() || r.core", New: "(!h.isDown() || r.core"},
 	}}},

@@ -25,6 +25,7 @@ type storage struct {
 	clusterID string
 	hosts     map[string]*statepb.HostRecord
 	jobs      map[string]*statepb.JobRecord
+	limits    map[string]*gangpb.Limits
 	// termEvents are the only events that a leader acts on.
 	termEvents []*gangpb.Event
 }
@@ -44,6 +45,7 @@ func (s *simulation) startLeader() {
 		Events:    s.stored.termEvents,
 		Hosts:     slices.Collect(maps.Values(s.stored.hosts)),
 		Jobs:      slices.Collect(maps.Values(s.stored.jobs)),
+		Limits:    slices.Collect(maps.Values(s.stored.limits)),
 	}
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(s.random.Uint64()))
@@ -89,6 +91,7 @@ func (t *term) apply(input func()) bool {
 	t.storeChanges(effects.Changes)
 	if len(effects.Changes) > 0 {
 		t.checkShownCapacity(t.core)
+		t.checkLimitWaits(t.core)
 	}
 	if effects.HasResigned {
 		t.transferLeadership()
@@ -118,11 +121,16 @@ func (s *simulation) storeChanges(changes []*statepb.Change) {
 			s.checkDrainStart(record)
 			s.stored.hosts[record.GetDescription().GetName()] = record
 		}
+		if limits := change.GetLimits(); limits != nil {
+			s.stored.limits[limits.GetSubject().Format()] = limits
+		}
 		if record := change.GetJob(); record != nil {
 			j := s.findJob(record.GetJob().GetSpec().GetName())
 			s.stored.jobs[record.GetJob().GetId()], j.id = record, record.GetJob().GetId()
 			s.checkTransition(j, record.GetJob())
 			s.checkSelectedHosts(j, record.GetJob())
+			s.checkLimits(j, record.GetJob())
+			s.trackActiveTime(j)
 			j.stored = record.GetJob()
 		}
 		s.checkReservedCapacity()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/base/pki"
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
@@ -26,6 +27,7 @@ const (
 // job is a job as its user and the checks know it.
 type job struct {
 	name, id             string
+	owner                pki.Identity
 	rankCount, stepCount int
 	interval             time.Duration
 	hashes               [][]uint64
@@ -40,6 +42,8 @@ type job struct {
 	resumePoint, output *gangpb.Checkpoint
 	// resumesAfterStop makes the user resume the job after a cancellation or its time limit.
 	resumesAfterStop bool
+	// activeTime is how long stored has been starting, running or recovering, up to storedAt.
+	activeTime, storedAt time.Duration
 }
 
 func (j *job) setStepCount(stepCount int) {
@@ -81,7 +85,7 @@ func newSimulation(seed uint64, minHostCount int, evictionTimeout time.Duration,
 		engine:            engine{random: rand.New(rand.NewPCG(seed, 0)), isTracing: isTracing},
 		hostsByName:       map[string]*host{},
 		leaderNode:        node{name: "leader", index: maxHostCount},
-		stored:            storage{hosts: map[string]*statepb.HostRecord{}, jobs: map[string]*statepb.JobRecord{}},
+		stored:            storage{hosts: map[string]*statepb.HostRecord{}, jobs: map[string]*statepb.JobRecord{}, limits: map[string]*gangpb.Limits{}},
 		stores:            map[string]*imageStore{},
 		streams:           map[streamKey]*stream{},
 		pendingPlacements: map[incarnation]*gangpb.Migration{},
@@ -103,7 +107,7 @@ func newSimulation(seed uint64, minHostCount int, evictionTimeout time.Duration,
 // addJob submits a job that fits on all hosts but two.
 func (s *simulation) addJob() {
 	j := &job{
-		name:      fmt.Sprintf("job-%d", len(s.jobs)),
+		name: fmt.Sprintf("job-%d", len(s.jobs)), owner: admin,
 		rankCount: s.drawInteger(1, min(5, (len(s.hosts)-2)*s.slotsPerHost)), stepCount: s.drawInteger(8, 36),
 		interval: s.drawDuration(time.Second, 4*time.Second), coordinatedIncarnations: map[uint64]bool{},
 	}

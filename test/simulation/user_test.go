@@ -33,7 +33,7 @@ func (s *simulation) submitJob(j *job) {
 		}
 		var created *gangpb.CreateJobResponse
 		if s.runOnLeader(func(core *leader.Core) {
-			created, _ = core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: spec, RequestId: j.name})
+			created, _ = core.CreateJob(j.owner, &gangpb.CreateJobRequest{Spec: spec, RequestId: j.name})
 			_ = core.RenewUpload(admin, created.GetJob().GetId())
 		}) && created != nil {
 			if uploader := s.hostsByName[drawElement(&s.engine, created.UploadHosts)].agent; uploader != nil {

@@ -77,6 +77,7 @@ type jobView struct {
 	Ensemble           string   `json:"ensemble"`
 	PreemptedBy        string   `json:"preempted_by"`
 	OutputDelivery     string   `json:"output_delivery"`
+	EffectivePriority  int32    `json:"effective_priority"`
 
 	job *gangpb.Job
 }
@@ -147,6 +148,8 @@ func newJobView(job *gangpb.Job) jobView {
 		Ensemble:       job.GetSpec().GetEnsemble().GetName(),
 		PreemptedBy:    job.GetPreemptedBy(),
 		OutputDelivery: strings.ToLower(strings.TrimPrefix(job.GetOutputDelivery().GetState().String(), "DELIVERY_STATE_")),
+
+		EffectivePriority: job.GetEffectivePriority(),
 
 		job: job,
 	}
@@ -249,6 +252,7 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 		fields.addField("Resumable", "until it expires, normally 7 days after its end; `gang resume` continues it, and `gang remove` frees its checkpoint")
 	}
 	addSpecFields(fields, v.job.GetSpec())
+	fields.addField("Priority limit", describePriorityLimit(v.job))
 	fields.addField("Submitted", v.job.GetSubmitTime().AsTime().Local().Format(time.DateTime))
 	fields.addField("Elapsed", v.formatElapsed())
 	fields.addField("Incarnation", strconv.FormatUint(v.Incarnation, 10))

@@ -109,12 +109,12 @@ func (a *application) newRootCommand() *cobra.Command {
 		}
 	}
 	addGroup("Run jobs:", a.newRunCommand(), a.newSubmitCommand(), a.newBatchCommand(), a.newWaitCommand(), a.newLogsCommand(), a.newFetchCommand(), a.newPutCommand())
-	addGroup("Inspect:", a.newJobsCommand(), a.newStatusCommand(), a.newStackCommand(), a.newHostsCommand(), a.newTopCommand(), a.newDashboardCommand(), a.newEventsCommand())
+	addGroup("Inspect:", a.newJobsCommand(), a.newStatusCommand(), a.newStackCommand(), a.newHostsCommand(), a.newTopCommand(), a.newDashboardCommand(), a.newEventsCommand(), a.newUsageCommand())
 	addGroup("Control jobs:", a.newJobControlCommands()...)
 	addGroup("Slurm's commands:", a.newSlurmCommands()...)
 	addGroup("Local cluster:", a.newUpCommand(), a.newDownCommand(), a.newNoiseCommand())
 	addGroup("Operate a cluster:", append(a.newHostControlCommands(),
-		a.newManagerCommand(), a.newAgentCommand(), a.newTokenCommand(), a.newCredentialsCommand(), a.newBackupCommand(), a.newRestoreCommand(), a.newDoctorCommand())...)
+		a.newManagerCommand(), a.newAgentCommand(), a.newTokenCommand(), a.newCredentialsCommand(), a.newLimitsCommand(), a.newBackupCommand(), a.newRestoreCommand(), a.newDoctorCommand())...)
 	root.AddCommand(a.newVersionCommand(), newNamespaceCommand())
 	return root
 }

@@ -97,5 +97,9 @@ func describeSettings(job *gangpb.Job) string {
 	if limit := job.GetSpec().GetTimeLimit(); limit != nil {
 		timeLimit = fmt.Sprint("a time limit of ", limit.AsDuration())
 	}
-	return fmt.Sprintf("job %s has %s and priority %d", job.GetId(), timeLimit, job.GetSpec().GetPriority())
+	settings := fmt.Sprintf("job %s has %s and priority %d", job.GetId(), timeLimit, job.GetSpec().GetPriority())
+	if limit := describePriorityLimit(job); limit != "" {
+		return settings + "; " + limit
+	}
+	return settings
 }

@@ -84,6 +84,7 @@ func parseStates(items []string) (states []jobState, err error) {
 var waitReasons = map[gangpb.WaitCause]string{
 	gangpb.WaitCause_WAIT_CAUSE_RESOURCES: "Resources", gangpb.WaitCause_WAIT_CAUSE_DEPENDENCY: "Dependency", gangpb.WaitCause_WAIT_CAUSE_BEGIN_TIME: "BeginTime",
 	gangpb.WaitCause_WAIT_CAUSE_ARRAY_LIMIT: "JobArrayTaskLimit", gangpb.WaitCause_WAIT_CAUSE_SUSPENDED: "JobHeldUser",
+	gangpb.WaitCause_WAIT_CAUSE_CPU_LIMIT: "AssocGrpCpuLimit", gangpb.WaitCause_WAIT_CAUSE_BATCH_JOB_LIMIT: "AssocMaxJobsLimit",
 }
 
 // getReasonCode returns one word, because clients split lines at spaces. `scontrol show job` has the sentence.

@@ -54,7 +54,7 @@ func (c *Core) buildBatchRequest(j *job) scheduler.BatchRequest {
 	return request
 }
 
-func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
+func (c *Core) startBatchJobs(cluster *scheduler.Cluster, quotas quotaSet, jobs []*job) {
 	if len(jobs) == 0 {
 		return
 	}
@@ -73,13 +73,16 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
 			c.keepQueued(j, reason)
 		} else if c.hasReached(j.startAt) {
 			ready = append(ready, j)
-			queue = append(queue, scheduler.QueuedBatchJob{Request: c.buildBatchRequest(j), Owner: j.GetOwner().GetName(), Priority: j.GetSpec().GetPriority()})
+			queue = append(queue, scheduler.QueuedBatchJob{Request: c.buildBatchRequest(j), Precedence: c.getPrecedence(j), Quota: quotas.getJobDemand(j)})
 		}
 	}
-	for index, name := range cluster.AdmitBatchJobs(queue, loads) {
-		if name != "" {
-			c.startJob(ready[index], []string{name})
-		} else {
+	for index, admission := range cluster.AdmitBatchJobs(queue, loads) {
+		switch {
+		case admission.Host != "":
+			c.startJob(ready[index], []string{admission.Host})
+		case admission.AwaitedQuota != nil:
+			c.keepQueuedForQuota(ready[index], queue[index].Quota, admission.AwaitedQuota)
+		default:
 			c.keepQueued(ready[index], c.mentionFullDisks(explainBatchShortage(queue[index].Request)))
 		}
 	}

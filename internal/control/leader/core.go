@@ -106,6 +106,8 @@ type Core struct {
 	joinTokens           joinTokenSet
 	authorityFingerprint string
 	revocations          revocationList
+	limits               limitTable
+	removedUsage         usageArchive
 
 	effects Effects
 }
@@ -150,6 +152,8 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		events:               newEventLog(snapshot.GetEvents()),
 		joinTokens:           newJoinTokenSet(snapshot.GetJoinTokens()),
 		revocations:          snapshot.GetRevocations(),
+		limits:               newLimitTable(snapshot.GetLimits()),
+		removedUsage:         newUsageArchive(snapshot.GetUsageRecords()),
 	}
 	c.connectComponents()
 	if c.clusterID == "" {
@@ -225,6 +229,7 @@ func (c *Core) reconcile() {
 	c.repair.verifyCopies()
 	c.drainHosts()
 	c.restartJobsOnFaultyDisks()
+	c.saveUsage()
 	c.expireRecords()
 }
 

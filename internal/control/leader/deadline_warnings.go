@@ -96,7 +96,7 @@ func (j *job) waitsForSlots() bool {
 // predictQueueWaits starts the jobs that wait for slots in their order, each as soon as time limits have freed enough.
 func (c *Core) predictQueueWaits() map[*job]time.Duration {
 	queue := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return !j.waitsForSlots() })
-	slices.SortStableFunc(queue, func(a, b *job) int { return cmp.Compare(b.GetSpec().GetPriority(), a.GetSpec().GetPriority()) })
+	slices.SortStableFunc(queue, c.comparePriorities)
 	cluster, running, waits := c.buildCluster((*host).isSchedulable), c.listTimeLimitedJobs(), map[*job]time.Duration{}
 	var wait time.Duration
 	for index, j := range queue {

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -58,7 +57,7 @@ func (c *Core) evictSilentHosts() {
 			waiting = append(waiting, j)
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *job) int { return cmp.Compare(b.GetSpec().GetPriority(), a.GetSpec().GetPriority()) })
+	slices.SortStableFunc(waiting, c.comparePriorities)
 	var cluster *scheduler.Cluster
 	for _, j := range waiting {
 		evidence := c.findSilence(j, hostsByJob[j])

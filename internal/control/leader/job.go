@@ -35,11 +35,16 @@ type job struct {
 	stepHistory *gangpb.StepHistory
 	// waitReason is the scheduler's part of the job's reason. It changes too often to be stored.
 	waitReason string
+	// isWaitReasonQuota is set if waitReason, unless it is empty, names a limit of the owner or the group.
+	isWaitReasonQuota bool
 	// deferral is why a startGate keeps the job out of the queue.
 	deferral gangpb.WaitCause
 	// waitingSince is when the job began to wait for hosts, or when its upload was last renewed.
 	waitingSince  time.Duration
 	overtakeCount int
+	keepsSlots    bool
+	// usageTime is the time up to which record.Usage counts. It is no uptime, because jobs run on while the leader stalls.
+	usageTime time.Time
 	// wait is the zero value unless the job waits for a silent host or link.
 	wait jobWait
 	// restartHosts is the standby plan with which the previous incarnation ended, or nil. It is indexed by VM.
@@ -160,7 +165,7 @@ func (c *Core) getRemainingTime(j *job) (remaining time.Duration, isLimited bool
 }
 
 func (c *Core) addJob(record *statepb.JobRecord) *job {
-	added := &job{Job: record.GetJob(), record: record, stepHistory: record.GetStepHistory(), waitingSince: c.uptime}
+	added := &job{Job: record.GetJob(), record: record, stepHistory: record.GetStepHistory(), waitingSince: c.uptime, usageTime: c.now}
 	index, _ := slices.BinarySearchFunc(c.jobs, record.GetSequence()+1, func(j *job, sequence uint64) int { return cmp.Compare(j.record.GetSequence(), sequence) })
 	c.jobs = slices.Insert(c.jobs, index, added)
 	c.jobsByID[added.GetId()] = added
@@ -174,6 +179,9 @@ func (c *Core) loadJob(record *statepb.JobRecord) {
 	j := c.addJob(record)
 	j.release.version = record.GetVersion()
 	c.publishJob(j, c.staleHosts)
+	if record.GetUsage() != nil {
+		j.usageTime = c.now.Add(-min(max(c.now.Sub(record.GetSaveTime().AsTime()), 0), maxUnsavedUsageTime))
+	}
 	if record.GetSaveTime() != nil && j.GetState() == stateRunning {
 		j.unconfirmedRunTime = min(max(c.now.Sub(record.GetSaveTime().AsTime()), 0), 2*runTimeSaveInterval)
 	}
@@ -184,6 +192,7 @@ func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 	j.record.RunTime, j.record.StepHistory = durationpb.New(c.getRunTime(j)), j.stepHistory
 	j.record.SaveTime = timestamppb.New(c.now)
 	c.accountStateChange(j)
+	c.chargeUsage(j)
 	j.publishCause(events)
 	j.pruneSignals()
 	c.advanceRecordVersion(j)
@@ -239,6 +248,7 @@ func (c *Core) chargeJob(j *job, sign int, staleHosts map[string]bool) {
 }
 
 func (c *Core) setWaitReason(j *job, reason string) {
+	j.isWaitReasonQuota = false
 	if j.waitReason != reason {
 		j.waitReason = reason
 		c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())

@@ -13,11 +13,11 @@ func buildAdmissionRequest(spec *gangpb.JobSpec) scheduler.Request {
 }
 
 // checkJointAdmission refuses jobs that are to be submitted in this order, if one with no_queue would not fit beside the earlier ones.
-func (c *Core) checkJointAdmission(specs []*gangpb.JobSpec) error {
+func (c *Core) checkJointAdmission(owner *gangpb.Owner, specs []*gangpb.JobSpec) error {
 	if len(specs) == 0 {
 		return nil
 	}
-	cluster := c.buildCluster((*host).isSchedulable)
+	cluster, quotas := c.buildCluster((*host).isSchedulable), c.newQuotaSet()
 	for _, spec := range specs {
 		spec, err := NormalizeSpec(spec)
 		if err != nil {
@@ -25,6 +25,9 @@ func (c *Core) checkJointAdmission(specs []*gangpb.JobSpec) error {
 		}
 		if err := c.resolveConstraint(spec); err != nil {
 			return err
+		}
+		if err := quotas.checkNewJob(owner, spec); err != nil {
+			return status.Errorf(codes.ResourceExhausted, "job %s: %s", spec.GetName(), status.Convert(err).Message())
 		}
 		if spec.GetKind() != gangpb.JobKind_JOB_KIND_MPI {
 			continue

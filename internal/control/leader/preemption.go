@@ -21,7 +21,7 @@ func (c *Core) listPlacedJobs() []scheduler.PlacedJob {
 	for _, j := range c.jobs {
 		if j.isPlaced() && !j.isBatch() {
 			placed = append(placed, scheduler.PlacedJob{
-				ID: j.GetId(), Hosts: listRankHosts(j.Job), Demand: j.getDemand(), Priority: j.GetSpec().GetPriority(), Owner: j.GetOwner().GetName(),
+				ID: j.GetId(), Hosts: listRankHosts(j.Job), Demand: j.getDemand(), Precedence: c.getPrecedence(j),
 				IsLeaving: j.suspendCall != 0 || j.isSuspendRequested || j.GetStopRequest() != nil,
 			})
 		}
@@ -31,9 +31,9 @@ func (c *Core) listPlacedJobs() []scheduler.PlacedJob {
 
 // getVictimFilter limits a job to preempting its owner's jobs, unless the administrators have allowed more.
 func (c *Core) getVictimFilter(j *job) scheduler.VictimFilter {
-	filter := scheduler.VictimFilter{Priority: j.GetSpec().GetPriority()}
+	filter := scheduler.VictimFilter{Precedence: c.getPrecedence(j)}
 	if owner := j.GetOwner().GetName(); !j.record.GetHasAdminPriority() && !slices.Contains(c.preemptingUsers, owner) {
-		filter.Owner = owner
+		filter.VictimOwner = owner
 	}
 	return filter
 }
@@ -54,11 +54,16 @@ func (c *Core) preemptJobs(urgent *job, victimIDs []string) string {
 
 func (c *Core) startSuspension(victim, urgent *job) {
 	if victim.GetPreemptedBy() != urgent.GetId() {
+		victimPriority, urgentPriority := c.getPrecedence(victim).Priority, c.getPrecedence(urgent).Priority
+		if victimPriority == urgentPriority {
+			// Both are of one owner, whose limit hides their difference.
+			victimPriority, urgentPriority = victim.GetSpec().GetPriority(), urgent.GetSpec().GetPriority()
+		}
 		victim.PreemptedBy = urgent.GetId()
 		c.saveJob(victim, &gangpb.Event{
 			Type: gangpb.EventJobPreempted,
 			Message: fmt.Sprintf("%s with priority %d gives way to %s with priority %d, and resumes when there is room",
-				victim.formatReference(), victim.GetSpec().GetPriority(), urgent.formatReference(), urgent.GetSpec().GetPriority()),
+				victim.formatReference(), victimPriority, urgent.formatReference(), urgentPriority),
 			Labels: map[string]string{"preempted_by": urgent.GetId()},
 		})
 	}

@@ -18,6 +18,7 @@ var (
 
 func TestPriorityOfAUserOrdersTheQueueButPreemptsNoOtherUser(t *testing.T) {
 	h := newHarness(t, 2)
+	h.setLimits(&gangpb.Limits{Subject: gangpb.NewDefaultSubject(), MaxPriority: proto.Int32(gangpb.Unlimited)})
 	running := h.run(newSpec(4))
 	earlier, urgent := h.submit(newSpec(4)), h.submitAs(ordinaryUser, newUrgentSpec(4))
 	h.advance(2 * time.Second)

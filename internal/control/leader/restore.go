@@ -25,6 +25,7 @@ const (
 func (c *Core) ExportRecords() *statepb.Snapshot {
 	snapshot := &statepb.Snapshot{ClusterId: c.clusterID, Events: slices.Clone(c.events.events), Revocations: c.revocations, RemovedJobIds: c.removals.listJobIDs()}
 	snapshot.LastJobNumber = c.lastJobNumber
+	snapshot.Limits, snapshot.UsageRecords = listSortedValues(c.limits, compareSubjectKeys), listSortedValues(c.removedUsage, compareUsageKeys)
 	for _, name := range slices.Sorted(maps.Keys(c.hostsByName)) {
 		snapshot.Hosts = append(snapshot.Hosts, proto.CloneOf(c.hostsByName[name].record))
 	}
@@ -59,6 +60,12 @@ func BuildRestoreChanges(backup *statepb.Backup, now time.Time) []*statepb.Chang
 	}
 	for _, revocation := range records.GetRevocations() {
 		changes = append(changes, &statepb.Change{Revocation: revocation})
+	}
+	for _, limits := range records.GetLimits() {
+		changes = append(changes, &statepb.Change{Limits: limits})
+	}
+	for _, usage := range records.GetUsageRecords() {
+		changes = append(changes, &statepb.Change{UsageRecords: []*statepb.UsageRecord{usage}})
 	}
 	events := newEventLog(records.GetEvents())
 	events.append(&gangpb.Event{
@@ -139,7 +146,7 @@ func (c *Core) FinishRestore() {
 	if ids := c.listUnknownJobs(); len(ids) > 0 {
 		message = truncateText(fmt.Sprintf("%s, which includes the jobs %s", message, strings.Join(ids, ", ")), maxReasonLength)
 		for _, id := range ids {
-			c.recordRemoval(id)
+			c.recordRemoval(id, nil)
 		}
 	}
 	c.record(&statepb.Change{IsRestorePending: new(false)}, &gangpb.Event{Type: gangpb.EventRestoreFinished, Message: message})

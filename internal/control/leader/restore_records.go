@@ -136,6 +136,7 @@ func (c *Core) ReportEndedJob(caller string, ended *gangpb.Job) {
 	output := record.GetJob()
 	if j := c.jobsByID[ended.GetId()]; j != nil {
 		record.Sequence, output.Spec, output.Owner = j.record.GetSequence(), j.GetSpec(), j.GetOwner()
+		record.Usage = j.record.GetUsage()
 	}
 	output.PreStallCheckpoint = nil
 	output.RetainedCheckpoint, output.PreOomCheckpoint, output.Checkpoint.Ranks, output.Checkpoint.HostFiles = nil, nil, nil, nil

@@ -87,7 +87,7 @@ func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 	if c.isRestorePending {
 		c.removedSinceRestore[j.GetId()] = true
 	}
-	c.recordRemoval(j.GetId(), events...)
+	c.recordRemoval(j.GetId(), c.removedUsage.addJob(j.saved), events...)
 	c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
 }
 

@@ -50,13 +50,14 @@ func (c *Core) scheduleJobs() {
 		if slots := c.listHeldSlots(j); !j.isPlaced() && len(slots) > 0 && slices.ContainsFunc(queued, func(urgent *job) bool { return c.mayPreempt(urgent, j) }) {
 			// Its slots are free only for jobs with a higher priority.
 			cluster.Release(slots, j.getDemand())
-			if firstBlocked == nil || j.GetSpec().GetPriority() > firstBlocked.GetSpec().GetPriority() {
+			if firstBlocked == nil || c.comparePriorities(j, firstBlocked) < 0 {
 				firstBlocked = j
 			}
 		}
 	}
-	c.admitJobs(cluster, queued, firstBlocked)
-	c.startBatchJobs(cluster, batch)
+	quotas := c.newQuotaSet()
+	c.admitJobs(cluster, quotas, queued, firstBlocked)
+	c.startBatchJobs(cluster, quotas, batch)
 }
 
 // listHeldSlots returns the host of each slot that is kept for a recovering job.
@@ -68,13 +69,13 @@ func (c *Core) listHeldSlots(j *job) []string {
 }
 
 func (c *Core) mayPreempt(urgent, victim *job) bool {
-	return c.getVictimFilter(urgent).Matches(scheduler.PlacedJob{Priority: victim.GetSpec().GetPriority(), Owner: victim.GetOwner().GetName()})
+	return !urgent.waitsForLimit() && c.getVictimFilter(urgent).Matches(scheduler.PlacedJob{Precedence: c.getPrecedence(victim)})
 }
 
 // recoverJobs places the jobs that can restart, and leaves the previous slots of the others reserved
 // in cluster. It returns the first job that the queue must wait for, or nil.
 func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocked *job) {
-	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.GetSpec().GetPriority(), a.GetSpec().GetPriority()) })
+	slices.SortStableFunc(jobs, c.comparePriorities)
 	// unheld lacks the holds that keep one job's lost ranks off the slots of another job's survivors.
 	unheld := cluster.Clone()
 	for _, j := range jobs {
@@ -146,11 +147,11 @@ func (c *Core) placeRestart(cluster *scheduler.Cluster, j *job, request schedule
 	return nil, fmt.Errorf("waiting for slots that avoid host %s", suspects[0])
 }
 
-func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *job) {
+func (c *Core) admitJobs(cluster *scheduler.Cluster, quotas quotaSet, jobs []*job, recovering *job) {
 	var queue []*scheduler.QueuedJob
 	for _, j := range jobs {
-		blockingReason := c.findBlockingReason(cluster, j)
-		if recovering != nil && recovering.GetSpec().GetPriority() >= j.GetSpec().GetPriority() {
+		blockingReason, filter := c.findBlockingReason(cluster, j), c.getVictimFilter(j)
+		if recovering != nil && !filter.Outranks(c.getPrecedence(recovering)) {
 			blockingReason = fmt.Sprintf("the recovery of job %s goes first", recovering.GetId())
 		}
 		if blockingReason != "" {
@@ -163,20 +164,24 @@ func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *jo
 		queue = append(queue, &scheduler.QueuedJob{
 			ID:            j.GetId(),
 			Request:       request,
-			Priority:      j.GetSpec().GetPriority(),
+			Precedence:    filter.Precedence,
+			Quota:         quotas.getJobDemand(j),
 			TimeLimit:     timeLimit,
 			WaitTime:      c.uptime - j.waitingSince,
 			OvertakeCount: j.overtakeCount,
+			KeepsSlots:    j.keepsSlots,
 			MayPreempt:    !j.GetSpec().GetNoQueue() || j.GetIncarnation() > 0,
-			VictimOwner:   c.getVictimFilter(j).Owner,
+			VictimOwner:   filter.VictimOwner,
 		})
 	}
 	for _, admission := range cluster.Admit(queue, c.listTimeLimitedJobs(), c.listPlacedJobs()...) {
 		j := c.jobsByID[admission.Job.ID]
-		j.overtakeCount = admission.Job.OvertakeCount
+		j.overtakeCount, j.keepsSlots = admission.Job.OvertakeCount, admission.Job.KeepsSlots
 		switch {
 		case admission.Hosts != nil:
 			c.startJob(j, admission.Hosts)
+		case admission.AwaitedQuota != nil:
+			c.keepQueuedForQuota(j, admission.Job.Quota, admission.AwaitedQuota)
 		case admission.IsPreempting:
 			c.setWaitReason(j, c.preemptJobs(j, admission.VictimIDs))
 		default:

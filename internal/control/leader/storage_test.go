@@ -21,12 +21,17 @@ type storage struct {
 	tokens    map[string]*statepb.JoinToken
 	events    []*gangpb.Event
 	removals  []string
+	limits    map[string]*gangpb.Limits
+	usage     map[string]*statepb.UsageRecord
 
 	isRestorePending bool
 }
 
 func newStorage() *storage {
-	return &storage{hosts: map[string]*statepb.HostRecord{}, jobs: map[string]*statepb.JobRecord{}, tokens: map[string]*statepb.JoinToken{}}
+	return &storage{
+		hosts: map[string]*statepb.HostRecord{}, jobs: map[string]*statepb.JobRecord{}, tokens: map[string]*statepb.JoinToken{},
+		limits: map[string]*gangpb.Limits{}, usage: map[string]*statepb.UsageRecord{},
+	}
 }
 
 // buildSnapshot lists records in map order, which the Core must not depend on.
@@ -39,6 +44,8 @@ func (s *storage) buildSnapshot() *statepb.Snapshot {
 		Events:        s.events,
 		RemovedJobIds: s.removals,
 		LastJobNumber: s.lastJobNumber,
+		Limits:        slices.Collect(maps.Values(s.limits)),
+		UsageRecords:  slices.Collect(maps.Values(s.usage)),
 
 		IsRestorePending: s.isRestorePending,
 	}
@@ -67,6 +74,15 @@ func (s *storage) apply(change *statepb.Change) error {
 	}
 	if token := change.GetJoinToken(); token != nil {
 		s.tokens[token.GetHash()] = token
+	}
+	if limits := change.GetLimits(); limits != nil {
+		s.limits[limits.GetSubject().Format()] = limits
+	}
+	if subject := change.GetRemovedLimits(); subject != nil {
+		delete(s.limits, subject.Format())
+	}
+	for _, record := range change.GetUsageRecords() {
+		s.usage[fmt.Sprint(record.GetOwner(), "/", record.GetFirstDay())] = record
 	}
 	s.events = append(s.events, change.GetEvents()...)
 	if removed := change.GetRemovedEvents(); len(removed) > 0 {

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if request.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_SHARED_INPUT {
 		return c.createSharedInput(caller, request.GetSpec())
 	}
-	activeCount := 0
+	activeCount, ownCount := 0, 0
 	for _, j := range c.jobs {
 		if request.GetRequestId() != "" && j.record.GetRequestId() == request.GetRequestId() && j.GetOwner().GetName() == caller.Name {
 			c.refreshUploadHosts(j)
@@ -42,6 +43,9 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		}
 		if !j.mayExpire() {
 			activeCount++
+			if j.GetOwner().GetName() == caller.Name {
+				ownCount++
+			}
 		}
 	}
 	spec, err := NormalizeSpec(request.GetSpec())
@@ -60,12 +64,13 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if err := c.checkIrreplaceableJobs(caller.Name); err != nil {
 		return nil, err
 	}
-	if activeCount >= MaxActiveJobs {
-		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has reached its limit of %d jobs that are unfinished or have unfetched output; fetch or remove some", MaxActiveJobs)
+	owner := &gangpb.Owner{Name: caller.Name, Uid: caller.UID, Gid: caller.GID}
+	if err := cmp.Or(checkActiveJobCount(activeCount, ownCount), c.newQuotaSet().checkNewJob(owner, spec)); err != nil {
+		return nil, err
 	}
 	record := &statepb.JobRecord{RequestId: request.GetRequestId(), HasAdminPriority: caller.Role == pki.RoleAdmin, Job: &gangpb.Job{
 		Spec:       spec,
-		Owner:      &gangpb.Owner{Name: caller.Name, Uid: caller.UID, Gid: caller.GID},
+		Owner:      owner,
 		SubmitTime: timestamppb.New(c.now),
 
 		OutboundNetworks:      c.outboundNetworks,
@@ -83,7 +88,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if request.GetDryRun() {
 		response := &gangpb.CreateJobResponse{Job: record.GetJob()}
 		response.DependencyRoots, response.DependencyOutputDirectories = c.listDependencyPaths(spec)
-		return response, c.checkJointAdmission(request.GetJointSpecs())
+		return response, c.checkJointAdmission(owner, request.GetJointSpecs())
 	}
 	record.Job.Id, record.Sequence = c.generateJobID(), c.getNextJobSequence()
 	j := c.addJob(record)

@@ -66,6 +66,10 @@ func (j *job) getWaitCause() gangpb.WaitCause {
 		return gangpb.WaitCause_WAIT_CAUSE_SUSPENDED
 	case j.GetAwaitsDependencies():
 		return gangpb.WaitCause_WAIT_CAUSE_DEPENDENCY
+	case j.waitsForLimit() && j.isBatch():
+		return gangpb.WaitCause_WAIT_CAUSE_BATCH_JOB_LIMIT
+	case j.waitsForLimit():
+		return gangpb.WaitCause_WAIT_CAUSE_CPU_LIMIT
 	}
 	return cmp.Or(j.deferral, gangpb.WaitCause_WAIT_CAUSE_RESOURCES)
 }

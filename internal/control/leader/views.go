@@ -145,7 +145,7 @@ func (c *Core) buildBaseView(j *job) *gangpb.Job {
 	view.Progress, view.TimeAccount, view.IsResumable = j.progress, c.buildTimeAccount(j), j.isResumable()
 	view.MayHaveNewerOutput = view.GetState() != stateSucceeded && j.predatesRestore(view.GetCheckpoint().GetGeneration())
 	view.OutputDelivery, view.StoppedSeconds = j.buildDeliveryView(view.GetOutputDelivery()), c.getStoppedSeconds(j)
-	view.Publication = j.buildPublicationView(view.GetPublication())
+	view.Publication, view.EffectivePriority = j.buildPublicationView(view.GetPublication()), c.getPrecedence(j).Priority
 	if view.GetState() == stateSuspended && view.GetPreemptedBy() != "" {
 		view.Reason = fmt.Sprintf("preempted by job %s, and resumes when there is room", view.GetPreemptedBy())
 	}

@@ -116,6 +116,8 @@ func (m *manager) newServer() *grpc.Server {
 		gangpb.Cluster_RemoveHost_FullMethodName:              admins,
 		gangpb.Cluster_ExportRecords_FullMethodName:           admins,
 		gangpb.Cluster_FinishRestore_FullMethodName:           admins,
+		gangpb.Cluster_SetLimits_FullMethodName:               admins,
+		gangpb.Cluster_RemoveLimits_FullMethodName:            admins,
 		gangpb.Control_ServiceDesc.ServiceName:                {pki.RoleAgent},
 		gangpb.Membership_CreateJoinToken_FullMethodName:      admins,
 		gangpb.Membership_IssueUserCertificate_FullMethodName: admins,

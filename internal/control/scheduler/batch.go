@@ -88,45 +88,43 @@ func (c *Cluster) SelectBatchHost(request BatchRequest) *Host {
 
 // QueuedBatchJob is a batch job that waits for a host.
 type QueuedBatchJob struct {
-	Request  BatchRequest
-	Owner    string
-	Priority int32
+	Request BatchRequest
+	Precedence
+	Quota QuotaDemand
 }
 
-// AdmitBatchJobs returns the host of each of jobs, or "" for one that must wait, and charges those hosts. jobs are in
+// BatchAdmission is the decision on one queued batch job. A job without a host waits.
+type BatchAdmission struct {
+	Host         string
+	AwaitedQuota *Quota
+}
+
+// AdmitBatchJobs decides on each of jobs, and charges the hosts and quotas of those that start. jobs are in
 // the order of their submission, and loads has the BatchUsage.Load of each owner's running jobs, which it raises.
 //
 // Among jobs of equal priority, the owner with the least load goes first. The first job that waits only for other
 // batch jobs keeps later ones off one host, so that small jobs cannot starve it.
-func (c *Cluster) AdmitBatchJobs(jobs []QueuedBatchJob, loads map[string]int64) []string {
-	var queues [][]int
-	queueIndexes := map[string]int{}
+func (c *Cluster) AdmitBatchJobs(jobs []QueuedBatchJob, loads map[string]int64) []BatchAdmission {
+	entries := make([]queueEntry, len(jobs))
 	for index, job := range jobs {
-		if _, isKnown := queueIndexes[job.Owner]; !isKnown {
-			queueIndexes[job.Owner], queues = len(queues), append(queues, nil)
+		entries[index] = queueEntry{Precedence: job.Precedence, index: index}
+	}
+	admissions, pass := make([]BatchAdmission, len(jobs)), batchPass{cluster: c, isRefused: map[refusalKey]bool{}}
+	for index := range iterateFairly(entries, loads) {
+		job, admission := &jobs[index], &admissions[index]
+		if admission.AwaitedQuota = job.Quota.FindAwaitedQuota(); admission.AwaitedQuota != nil {
+			continue
 		}
-		queues[queueIndexes[job.Owner]] = append(queues[queueIndexes[job.Owner]], index)
-	}
-	for _, queue := range queues {
-		slices.SortStableFunc(queue, func(a, b int) int { return cmp.Compare(jobs[b].Priority, jobs[a].Priority) })
-	}
-	hosts, admission := make([]string, len(jobs)), batchAdmission{cluster: c, isRefused: map[refusalKey]bool{}}
-	for ; len(queues) > 0; queues = slices.DeleteFunc(queues, func(queue []int) bool { return len(queue) == 0 }) {
-		index := slices.MinFunc(queues, func(first, second []int) int {
-			a, b := jobs[first[0]], jobs[second[0]]
-			return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(loads[a.Owner], loads[b.Owner]), cmp.Compare(first[0], second[0]))
-		})[0]
-		position := slices.IndexFunc(queues, func(queue []int) bool { return queue[0] == index })
-		queues[position] = queues[position][1:]
-		if hosts[index] = admission.admit(jobs[index].Request); hosts[index] != "" {
-			loads[jobs[index].Owner] += jobs[index].Request.Usage.Load
+		if admission.Host = pass.admit(job.Request); admission.Host != "" {
+			job.Quota.Charge()
+			loads[job.Owner] += job.Request.Usage.Load
 		}
 	}
-	return hosts
+	return admissions
 }
 
-// batchAdmission is the state of one call of AdmitBatchJobs, in which free room only shrinks.
-type batchAdmission struct {
+// batchPass is the state of one call of AdmitBatchJobs, in which free room only shrinks.
+type batchPass struct {
 	cluster   *Cluster
 	heldHosts []string
 	isRefused map[refusalKey]bool
@@ -138,24 +136,24 @@ type refusalKey struct {
 	constraint     label.Constraint
 }
 
-func (a *batchAdmission) admit(request BatchRequest) string {
+func (p *batchPass) admit(request BatchRequest) string {
 	key := refusalKey{usage: request.Usage, host: request.Host, constraint: request.Constraint}
 	if request.CPUClass != nil {
 		key.cpuClass = *request.CPUClass
 	}
-	if a.isRefused[key] {
+	if p.isRefused[key] {
 		return ""
 	}
-	request.ExcludedHosts = slices.Concat(request.ExcludedHosts, a.heldHosts)
-	if target := a.cluster.SelectBatchHost(request); target != nil {
+	request.ExcludedHosts = slices.Concat(request.ExcludedHosts, p.heldHosts)
+	if target := p.cluster.SelectBatchHost(request); target != nil {
 		target.Batch = target.Batch.Add(request.Usage, 1)
 		return target.Name
 	}
-	a.isRefused[key] = true
+	p.isRefused[key] = true
 	fitsAlone := func(h *Host) bool { return h.isCandidate(request) && h.hasBatchRoom(BatchUsage{}, request.Usage) }
-	if len(a.heldHosts) == 0 {
-		if held := a.cluster.selectBest(fitsAlone, func(a, b *Host) int { return cmp.Compare(a.Batch.Load, b.Batch.Load) }); held != nil {
-			a.heldHosts = []string{held.Name}
+	if len(p.heldHosts) == 0 {
+		if held := p.cluster.selectBest(fitsAlone, func(a, b *Host) int { return cmp.Compare(a.Batch.Load, b.Batch.Load) }); held != nil {
+			p.heldHosts = []string{held.Name}
 		}
 	}
 	return ""

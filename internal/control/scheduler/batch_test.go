@@ -14,7 +14,7 @@ func newBatchCluster() *Cluster {
 
 func TestAdmitBatchJobs(t *testing.T) {
 	newJob := func(owner string, cpuCount uint32, memoryBytes uint64) QueuedBatchJob {
-		return QueuedBatchJob{Owner: owner, Request: BatchRequest{Usage: NewBatchUsage(cpuCount, memoryBytes)}}
+		return QueuedBatchJob{Precedence: Precedence{Owner: owner}, Request: BatchRequest{Usage: NewBatchUsage(cpuCount, memoryBytes)}}
 	}
 	urgent := newJob("a", 4, 0)
 	urgent.Priority = 1
@@ -33,7 +33,11 @@ func TestAdmitBatchJobs(t *testing.T) {
 		"LargeJobHoldsAHost":     {[]QueuedBatchJob{newJob("a", 1, 0), newJob("a", 4, 0), newJob("a", 2, 0), newJob("a", 1, 0)}, []string{"spare", "", "ranks", ""}},
 		"JobThatNeedsRanksToEnd": {[]QueuedBatchJob{newJob("a", 8, 0), newJob("a", 4, 0), newJob("a", 2, 0)}, []string{"", "spare", "ranks"}},
 	} {
-		if hosts := newBatchCluster().AdmitBatchJobs(testCase.jobs, map[string]int64{"busy": 10}); !slices.Equal(hosts, testCase.expected) {
+		var hosts []string
+		for _, admission := range newBatchCluster().AdmitBatchJobs(testCase.jobs, map[string]int64{"busy": 10}) {
+			hosts = append(hosts, admission.Host)
+		}
+		if !slices.Equal(hosts, testCase.expected) {
 			t.Errorf("%s: the hosts are %q, expected %q", name, hosts, testCase.expected)
 		}
 	}

@@ -7,26 +7,27 @@ import (
 
 // PlacedJob is a job that holds slots, and that a job with a higher priority may preempt.
 type PlacedJob struct {
-	ID       string
-	Hosts    []string
-	Demand   Resources
-	Priority int32
-	Owner    string
+	ID     string
+	Hosts  []string
+	Demand Resources
+	Precedence
 	// IsLeaving is set if the job is being suspended or ended, so that its slots cost nothing.
 	IsLeaving bool
 }
 
+func (j PlacedJob) countCPUs() int64 { return int64(len(j.Hosts)) * j.Demand.CPUs }
+
 // VictimFilter selects the jobs that a job may preempt.
 type VictimFilter struct {
-	// Priority is that of the preempting job. Victims have a lower one.
-	Priority int32
-	// Owner is the owner of all victims, or empty for any.
-	Owner string
+	// Precedence is that of the preempting job, which outranks its victims.
+	Precedence
+	// VictimOwner is the owner of all victims, or empty for any.
+	VictimOwner string
 }
 
 // Matches reports whether the job may be preempted.
 func (f VictimFilter) Matches(job PlacedJob) bool {
-	return job.Priority < f.Priority && (f.Owner == "" || f.Owner == job.Owner)
+	return f.Outranks(job.Precedence) && (f.VictimOwner == "" || f.VictimOwner == job.Owner)
 }
 
 // Preemption plans which jobs give way to more urgent ones. It works on the cluster as it will be once
@@ -35,14 +36,24 @@ type Preemption struct {
 	future *Cluster
 	// candidates have the lowest priority first, and among equals the newest.
 	candidates []PlacedJob
+	// highestExcess is that of each owner's candidates.
+	highestExcess map[string]int64
 }
 
 // NewPreemption takes the jobs that hold slots of cluster, in order of submission.
 func NewPreemption(cluster *Cluster, placed []PlacedJob) *Preemption {
-	p := &Preemption{future: cluster.Clone(), candidates: slices.Clone(placed)}
+	p := &Preemption{future: cluster.Clone(), candidates: slices.Clone(placed), highestExcess: map[string]int64{}}
+	for _, job := range placed {
+		p.highestExcess[job.Owner] = max(p.highestExcess[job.Owner], job.ExcessPriority)
+	}
 	slices.Reverse(p.candidates)
-	slices.SortStableFunc(p.candidates, func(a, b PlacedJob) int { return cmp.Compare(a.Priority, b.Priority) })
+	slices.SortStableFunc(p.candidates, p.compareLevels)
 	return p
+}
+
+// compareLevels counts an excess from the owner's highest, so that no value protects a job at the cost of another owner's.
+func (p *Preemption) compareLevels(a, b PlacedJob) int {
+	return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.ExcessPriority-p.highestExcess[a.Owner], b.ExcessPriority-p.highestExcess[b.Owner]))
 }
 
 // SelectVictims returns the IDs of the jobs whose slots request needs, and reserves those slots. It
@@ -52,7 +63,7 @@ func (p *Preemption) SelectVictims(request Request, filter VictimFilter) (victim
 	var victims []PlacedJob
 	candidates := slices.DeleteFunc(slices.Clone(p.candidates), func(job PlacedJob) bool { return !filter.Matches(job) })
 	for index, last := range candidates {
-		if isLevelComplete := index+1 == len(candidates) || candidates[index+1].Priority > last.Priority; isLevelComplete {
+		if isLevelComplete := index+1 == len(candidates) || p.compareLevels(candidates[index+1], last) > 0; isLevelComplete {
 			if victims, fits = p.selectFewest(request, candidates[:index+1]); fits {
 				break
 			}
@@ -115,5 +126,5 @@ func (c *Cluster) canPlace(request Request) bool {
 }
 
 func compareSizes(a, b PlacedJob) int {
-	return cmp.Compare(int64(len(a.Hosts))*a.Demand.CPUs, int64(len(b.Hosts))*b.Demand.CPUs)
+	return cmp.Compare(a.countCPUs(), b.countCPUs())
 }

@@ -70,7 +70,7 @@ func TestAdmissionNeverOvercommitsOrSplitsJobs(t *testing.T) {
 		hosts := drawHosts(t)
 		var queue []*QueuedJob
 		for range rapid.IntRange(1, 8).Draw(t, "job count") {
-			queue = append(queue, &QueuedJob{Request: drawRequest(t), Priority: rapid.Int32Range(0, 2).Draw(t, "priority")})
+			queue = append(queue, &QueuedJob{Request: drawRequest(t), Precedence: Precedence{Priority: rapid.Int32Range(0, 2).Draw(t, "priority")}})
 		}
 		ledger := NewCluster(slices.Clone(hosts))
 		for _, admission := range NewCluster(hosts).Admit(queue, nil) {

@@ -18,14 +18,17 @@ const (
 
 // QueuedJob is a job that waits for admission.
 type QueuedJob struct {
-	ID       string
-	Request  Request
-	Priority int32
+	ID      string
+	Request Request
+	Precedence
+	Quota QuotaDemand
 	// TimeLimit is the remaining running time, or 0 without a limit.
 	TimeLimit time.Duration
 	WaitTime  time.Duration
 	// OvertakeCount is the number of jobs that have overtaken this one. Admit raises it.
 	OvertakeCount int
+	// KeepsSlots is set if free slots were kept for the job in the previous pass. Admit updates it.
+	KeepsSlots bool
 	// MayPreempt lets the job take the slots of jobs with a lower priority.
 	MayPreempt bool
 	// VictimOwner is the only user whose jobs it may preempt, or empty for any.
@@ -33,7 +36,11 @@ type QueuedJob struct {
 }
 
 func (j *QueuedJob) getVictimFilter() VictimFilter {
-	return VictimFilter{Priority: j.Priority, Owner: j.VictimOwner}
+	return VictimFilter{Precedence: j.Precedence, VictimOwner: j.VictimOwner}
+}
+
+func (j *QueuedJob) mayBeOvertaken() bool {
+	return j.OvertakeCount < MaxOvertakeCount && j.WaitTime < MaxOvertakeTime
 }
 
 // RunningJob is a job that has a time limit and holds slots.
@@ -48,20 +55,35 @@ type Admission struct {
 	Job    *QueuedJob
 	Hosts  []string
 	Reason string
+	// AwaitedQuota is set instead of Reason if the job waits for it.
+	AwaitedQuota *Quota
 	// IsPreempting is set if the job starts once VictimIDs, and the victims of the jobs before it, have left.
 	IsPreempting bool
 	VictimIDs    []string
 }
 
 // Admit decides on each job of queue, which is in order of submission, and reserves the slots of
-// those that start. The result is in order of priority. The jobs of placed may be preempted.
+// those that start. The result is in order of priority, and among equals the owner with the fewest reserved
+// CPUs goes first. The jobs of placed may be preempted.
 func (c *Cluster) Admit(queue []*QueuedJob, running []RunningJob, placed ...PlacedJob) []Admission {
-	queue = slices.Clone(queue)
-	slices.SortStableFunc(queue, func(a, b *QueuedJob) int { return cmp.Compare(b.Priority, a.Priority) })
-	pass := admissionPass{cluster: c, running: running, placed: placed, shortages: map[shape]string{}, keptShapes: map[shape]bool{}}
-	admissions := make([]Admission, len(queue))
+	entries, loads := make([]queueEntry, len(queue)), map[string]int64{}
 	for index, job := range queue {
-		admissions[index] = pass.decide(job)
+		entries[index] = queueEntry{Precedence: job.Precedence, index: index, keepsSlots: job.KeepsSlots}
+	}
+	for _, job := range placed {
+		loads[job.Owner] += job.countCPUs()
+	}
+	pass := admissionPass{cluster: c, running: running, placed: placed, shortages: map[shape]string{}, keptShapes: map[shape]bool{}}
+	admissions := make([]Admission, 0, len(queue))
+	for index := range iterateFairly(entries, loads) {
+		job := queue[index]
+		admission := pass.decide(job)
+		if admission.Hosts != nil || admission.IsPreempting {
+			job.Quota.Charge()
+			loads[job.Owner] += int64(job.Request.RankCount) * job.Request.Demand.CPUs
+		}
+		job.KeepsSlots = job == pass.blocked && !job.mayBeOvertaken()
+		admissions = append(admissions, admission)
 	}
 	return admissions
 }
@@ -74,11 +96,16 @@ type shape struct {
 	cpuClass    string
 	constraint  label.Constraint
 	victimOwner string
+	// excessOwner is the owner of a job with an ExcessPriority, which gives it further victims.
+	excessOwner string
 }
 
 func (j *QueuedJob) getShape() shape {
 	r := &j.Request
 	result := shape{rankCount: r.RankCount, demand: r.Demand, constraint: r.Constraint, victimOwner: j.VictimOwner}
+	if j.ExcessPriority > 0 {
+		result.excessOwner = j.Owner
+	}
 	if r.CPUClass != nil {
 		result.hasClass, result.cpuClass = true, *r.CPUClass
 	}
@@ -103,6 +130,9 @@ type admissionPass struct {
 }
 
 func (p *admissionPass) decide(job *QueuedJob) Admission {
+	if quota := job.Quota.FindAwaitedQuota(); quota != nil {
+		return Admission{Job: job, AwaitedQuota: quota}
+	}
 	if reason, found := p.shortages[job.getShape()]; found {
 		return Admission{Job: job, Reason: reason}
 	}
@@ -110,7 +140,7 @@ func (p *admissionPass) decide(job *QueuedJob) Admission {
 		return p.preempt(job, p.preemption, explainKeptSlots(p.preemptingID))
 	}
 	delaysBlocked := p.blocked != nil && (job.TimeLimit == 0 || job.TimeLimit > p.backfillWindow)
-	if delaysBlocked && (p.blocked.OvertakeCount >= MaxOvertakeCount || p.blocked.WaitTime >= MaxOvertakeTime) {
+	if delaysBlocked && !p.blocked.mayBeOvertaken() {
 		return p.admitBesideBlocked(job)
 	}
 	hosts, err := p.cluster.Place(job.Request)

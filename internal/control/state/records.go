@@ -26,10 +26,12 @@ const (
 	hostPrefix       = recordPrefix + "hosts/"
 	jobPrefix        = recordPrefix + "jobs/"
 	jobNumberKey     = recordPrefix + "last-job-number"
+	limitPrefix      = recordPrefix + "limits/"
 	removalPrefix    = recordPrefix + "removals/"
 	restoreKey       = recordPrefix + "restore-pending"
 	revocationPrefix = recordPrefix + "revocations/"
 	tokenPrefix      = recordPrefix + "tokens/"
+	usagePrefix      = recordPrefix + "usage/"
 	// versionKey sorts after all other records.
 	versionKey = recordPrefix + "version"
 )
@@ -72,6 +74,13 @@ func encodeChange(change *statepb.Change) ([]clientv3.Op, error) {
 	put(jobPrefix+change.GetJob().GetJob().GetId(), change.GetJob())
 	put(tokenPrefix+change.GetJoinToken().GetHash(), change.GetJoinToken())
 	put(revocationPrefix+change.GetRevocation().GetHolder().Format(), change.GetRevocation())
+	put(limitPrefix+change.GetLimits().GetSubject().Format(), change.GetLimits())
+	if subject := change.GetRemovedLimits(); subject != nil {
+		remove(limitPrefix, subject.Format())
+	}
+	for _, usage := range change.GetUsageRecords() {
+		put(fmt.Sprintf("%s%d/%s", usagePrefix, usage.GetFirstDay(), usage.GetOwner()), usage)
+	}
 	for _, event := range change.GetEvents() {
 		put(formatEventKey(event.GetSequence()), event)
 	}
@@ -118,6 +127,10 @@ func decodeRecord(snapshot *statepb.Snapshot, key string, value []byte) error {
 		record = appendNew(&snapshot.JoinTokens)
 	case strings.HasPrefix(key, revocationPrefix):
 		record = appendNew(&snapshot.Revocations)
+	case strings.HasPrefix(key, limitPrefix):
+		record = appendNew(&snapshot.Limits)
+	case strings.HasPrefix(key, usagePrefix):
+		record = appendNew(&snapshot.UsageRecords)
 	case strings.HasPrefix(key, eventPrefix):
 		record = appendNew(&snapshot.Events)
 	default:

@@ -1,0 +1,53 @@
+package leader_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/leader"
+)
+
+// addQueuedJobs stores count copies of a queued job, with owners in rotation, and starts a new term.
+func (h *harness) addQueuedJobs(template *gangpb.Job, count int, owners ...string) {
+	for index := range count {
+		record := proto.CloneOf(h.stored.jobs[template.GetId()])
+		record.Sequence += uint64(index + 1)
+		record.Job.Id, record.Job.Number, record.Job.Owner.Name = "j"+h.generateID(), template.GetNumber()+uint64(index+1), owners[index%len(owners)]
+		h.stored.jobs[record.GetJob().GetId()] = record
+	}
+	h.failOver()
+	h.advance(time.Second)
+}
+
+// BenchmarkFullQueue times one pass of the leader over MaxActiveJobs queued jobs, on 100 hosts that are full.
+func BenchmarkFullQueue(b *testing.B) {
+	const hostCount = 100
+	for _, kind := range []gangpb.JobKind{gangpb.JobKind_JOB_KIND_MPI, gangpb.JobKind_JOB_KIND_BATCH} {
+		for _, ownerCount := range []int{1, 100} {
+			b.Run(fmt.Sprintf("%v/owners=%d", kind, ownerCount), func(b *testing.B) {
+				h, spec := newHarness(b, hostCount), newSpec(1)
+				if spec.Kind = kind; spec.IsBatch() {
+					spec.BatchCpuCount = slotsPerHost
+				}
+				template := h.submit(spec)
+				for template.GetIncarnation() > 0 {
+					template = h.submit(spec)
+				}
+				var owners []string
+				for index := range ownerCount {
+					owners = append(owners, fmt.Sprint("user-", index))
+				}
+				h.addQueuedJobs(template, leader.MaxActiveJobs, owners...)
+				for b.Loop() {
+					h.check(h.core.UpdateJob(admin, &gangpb.UpdateJobRequest{Job: template.GetId(), TimeLimit: durationpb.New(time.Duration(h.generateNumber()) * time.Second)}))
+					h.core.Flush()
+				}
+			})
+		}
+	}
+}
