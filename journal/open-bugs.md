@@ -49,4 +49,4 @@ The fault checker counts failed operations without judging them, exempts a check
 
 ## Limits, not bugs
 
-Removing these would be a new feature: unencrypted backups, what a job with user ID 0 can read, no isolation between hosts, no connections into a job, and no `scontrol requeue`.
+Removing these would be a new feature: unencrypted backups, what a job with user ID 0 can read, no isolation between hosts, and no connections into a job.

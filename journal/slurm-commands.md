@@ -16,7 +16,6 @@ Options, formats and defaults were checked against the manual pages and the clie
 | `afterok` | `--after`; order only | Order only, and only once the files are written. An overlay would copy what the successor reads from the shared file system anyway |
 | Arrays | One record; one job for each task | One job for each task, so that no scheduling or recovery code changes. The limit is 1,000, that of a job's dependencies |
 | Listing | `ListJobs`; a summary | A flat summary, filtered by number at the leader. `ListJobs` copies every spec by reflection |
-| `scontrol requeue` | Restart from the checkpoint; refuse | Refuse. Its callers expect the script to start over, and a job keeps no input after its first commit |
 
 Slurm rounds a time limit up to a minute, and so does `sbatch`. submitit's smallest job has a limit of 60 s and a signal 90 s before it, which the leader refuses. Slurm would send it at its
 next check, within 30 s, so `sbatch` asks for that.
@@ -33,6 +32,22 @@ A job that resubmits itself needs the managers, but it must not have its owner's
 
 A request ID from the script's arguments would merge two equal submissions that are both intended. So `sbatch` draws a random one, and waits for a commit that contains it before it sends anything.
 Every replay then continues the same process with the same ID. That costs one checkpoint for each call of `sbatch`, which the new job needs anyway to see the parent's files.
+
+## Requeuing
+
+`scontrol requeue` was refused at first: its callers expect the script to start over, and a job keeps no input after its first commit. submitit needs it at every time limit.
+
+| Option | Why not |
+|---|---|
+| Restart from the checkpoint | The script would continue after its own `scontrol requeue`, and exit |
+| Give the same job a new input | A later output of a job undoes its earlier one, so the files that the next run should read would be rolled back |
+| A loop in the launcher | The job would keep its slots, and an ended job could not be requeued |
+| **A new job that takes the number** | Chosen. Its input is derived as for `sbatch` inside a job, with the script that the previous run's directory image still has. No coordinator or storage code changes |
+
+The leader exchanges the numbers, redirects the dependents and cancels the previous run only once the new input is saved, so a client that dies leaves the job running. That is a step of `reconcile`,
+which marks the previous run last, so a new leader repeats it after any prefix of its changes.
+
+`--no-requeue` could have meant only that `scontrol requeue` is refused, since a restart from a checkpoint is no requeue. But users pass it so that no side effect is repeated, and a replay repeats outbound requests.
 
 ## The directory of a log
 

@@ -64,6 +64,7 @@ type agent struct {
 	events           *eventPublisher
 	retention        *retentionQueue
 	diskReserveBytes uint64
+	transferMemory   transferMemory
 	witness          *witness.Host
 	health           healthMonitor
 	stop             stopState
@@ -81,6 +82,7 @@ func Run(stopCtx context.Context, config Config) error {
 	defer shutDown()
 	tasks, ctx := errgroup.WithContext(ctx)
 	a := &agent{config: config, ctx: ctx, reportReady: func() {}}
+	a.transferMemory = newTransferMemory(zone.GetAgentMemoryBytes() / directoryMemoryDivisor)
 	if config.OnReady != nil {
 		a.reportReady = sync.OnceFunc(config.OnReady)
 	}
@@ -262,7 +264,7 @@ func (a *agent) describeHost() error {
 		InstanceId: rand.Text(), AgentPid: int32(os.Getpid()), CpuClass: vm.GetCPUClass(),
 		ReservedCpuCount: uint32(a.config.ReservedCPUCount), ReservedMemoryBytes: a.config.ReservedMemoryBytes,
 		StagingMemoryBytes: a.config.StagingMemoryBytes, StorageBytesPerSecond: a.config.StorageBytesPerSecond,
-		Isolation: a.zones.ListIsolation(), CommodityMemoryBytes: a.zones.GetCommodityBytes(),
+		Isolation: a.zones.ListIsolation(), CommodityMemoryBytes: a.zones.GetCommodityBytes(), BatchDirectoryBytes: a.transferMemory.capacityBytes,
 	}
 	for _, cpu := range a.zones.ListCPUs() {
 		a.description.Cpus = append(a.description.Cpus, int32(cpu))

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/host/worker"
@@ -58,7 +57,10 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 	if refusal := s.describeReplicaRefusal(err, storedBytes); refusal != nil {
 		return nil, refusal
 	}
-	return &gangpb.Checkpoint{Generation: request.Generation, Directory: saved, StoredBytes: storedBytes, CutTime: timestamppb.Now()}, err
+	if err != nil {
+		return nil, err
+	}
+	return describeInput(ctx, image, saved, request.Generation, storedBytes)
 }
 
 func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.DeliverOutputRequest) (response *gangpb.DeliverOutputResponse, err error) {
@@ -71,6 +73,11 @@ func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.Delive
 			return &gangpb.DeliverOutputResponse{}, err
 		}
 	}
+	release, err := s.reserveExportMemory(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	response, err = delivery.WriteOutput(ctx, request, func(ctx context.Context, w io.Writer, restoredInputs [][]byte) error {
 		if err := s.checkDeliveryIsCurrent(ctx, job); err != nil {
 			return err

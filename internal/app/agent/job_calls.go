@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"io"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,21 +19,12 @@ func (a *agent) callForJob(ctx context.Context, parent *gangpb.JobIncarnation, c
 	if child == nil {
 		return a.control.CallForJob(ctx, request)
 	}
-	record, err := a.cluster.GetJob(ctx, &gangpb.JobRequest{Job: parent.JobId})
-	if err != nil {
-		return nil, err
-	}
-	var writeInput func(sparse.Writer) error
-	var deriveErr error
-	err = a.readSavedDirectory(ctx, record, func(image sparse.Reader) error {
-		stream, err := jobfs.DeriveInput(ctx, image, child.Stdin)
-		writeInput, deriveErr = func(w sparse.Writer) error { return jobfs.ImportInput(ctx, stream, w, 0) }, err
-		return err
-	})
-	if errors.Is(deriveErr, jobfs.ErrUploadedInput) {
-		return nil, status.Errorf(codes.InvalidArgument, "%v, so it cannot submit jobs; give --write only directories that the hosts share", deriveErr)
-	} else if err != nil {
-		return nil, err
+	var input io.Reader
+	var err error
+	if child.Spec.GetSlurm().GetPreviousRunId() == "" {
+		if input, err = a.deriveInput(ctx, parent.JobId, child.Stdin); err != nil {
+			return nil, err
+		}
 	}
 	child.Stdin = nil
 	result, err := a.control.CallForJob(ctx, request)
@@ -43,12 +35,37 @@ func (a *agent) callForJob(ctx context.Context, parent *gangpb.JobIncarnation, c
 	if result.Job = (&gangpb.Job{Id: job.Id, Number: job.Number}); job.State != gangpb.JobState_JOB_STATE_UPLOADING {
 		return result, job.CheckInputSaved()
 	}
-	return result, a.runOnDisk(func() error { return a.saveChildInput(ctx, job, writeInput) })
+	return result, a.runOnDisk(func() error { return a.saveChildInput(ctx, job, input) })
+}
+
+// deriveInput returns an input stream with the live roots of the job with jobID. A nil script selects that job's own.
+func (a *agent) deriveInput(ctx context.Context, jobID string, script []byte) (stream io.Reader, err error) {
+	record, err := a.cluster.GetJob(ctx, &gangpb.JobRequest{Job: jobID})
+	if err != nil {
+		return nil, err
+	}
+	var deriveErr error
+	err = a.readSavedDirectory(ctx, record, func(image sparse.Reader) error {
+		if script == nil {
+			deriveErr = jobfs.ReadStdin(ctx, image, func(data []byte, _ uint64, _ bool) error {
+				script = append(script, data...)
+				return nil
+			})
+		}
+		if deriveErr == nil {
+			stream, deriveErr = jobfs.DeriveInput(ctx, image, script)
+		}
+		return deriveErr
+	})
+	if errors.Is(deriveErr, jobfs.ErrUploadedInput) {
+		return nil, status.Errorf(codes.InvalidArgument, "%v, so it cannot submit jobs or be requeued; give --write only directories that the hosts share", deriveErr)
+	}
+	return stream, err
 }
 
 // saveChildInput gives an error of the leader the code Unavailable, because a repeated call finds out what has become of the job.
-func (a *agent) saveChildInput(ctx context.Context, job *gangpb.Job, writeInput func(sparse.Writer) error) error {
-	image, storedBytes, err := a.writeInput(ctx, job.Id, writeInput)
+func (a *agent) saveChildInput(ctx context.Context, job *gangpb.Job, input io.Reader) error {
+	image, storedBytes, err := a.importInput(ctx, job, input)
 	if err != nil {
 		return err
 	}

@@ -103,6 +103,11 @@ func (s *jobDataService) DownloadOutput(request *gangpb.DownloadOutputRequest, s
 // sendOutput takes a nil publication for all of the job's output.
 func (s *jobDataService) sendOutput(job *gangpb.Job, request *gangpb.DownloadOutputRequest, publication *jobfs.Publication, stream grpc.ServerStreamingServer[gangpb.Chunk]) error {
 	ctx := stream.Context()
+	release, err := s.reserveExportMemory(ctx, job)
+	if err != nil {
+		return err
+	}
+	defer release()
 	return s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
 		writer := bufio.NewWriterSize(transport.ChunkWriter{Stream: stream}, chunkSize)
 		if err := s.exportOutput(ctx, job, image, writer, request.RestoredInputs, jobfs.Additions{WrittenVersions: request.WrittenVersions, Publication: publication}); err != nil {

@@ -4,19 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/storage/delivery"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 	"github.com/gang-cluster/gang/internal/storage/store"
@@ -48,8 +49,7 @@ func (s *jobDataService) receiveInput(stream uploadStream) error {
 		// An earlier upload succeeded, but its answer was lost.
 		return stream.SendAndClose(&emptypb.Empty{})
 	}
-	reader := &uploadReader[*gangpb.UploadInputRequest]{receive: stream.Recv, data: first.Data}
-	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.ImportInput(ctx, reader, w, len(job.SharedInputs)) })
+	image, storedBytes, err := s.importInput(ctx, job, &uploadReader[*gangpb.UploadInputRequest]{receive: stream.Recv, data: first.Data})
 	if err != nil {
 		return err
 	}
@@ -63,6 +63,22 @@ func (s *jobDataService) receiveInput(stream uploadStream) error {
 		return err
 	}
 	return stream.SendAndClose(&emptypb.Empty{})
+}
+
+// importInput is writeInput for an input stream. The next run of a requeued job gets that job's input instead.
+func (a *agent) importInput(ctx context.Context, job *gangpb.Job, stream io.Reader) (image *store.Image, storedBytes uint64, err error) {
+	if previousID := job.Spec.GetSlurm().GetPreviousRunId(); previousID != "" {
+		if stream, err = a.deriveInput(ctx, previousID, nil); err != nil {
+			return nil, 0, err
+		}
+	}
+	entryCount, stream := transfer.PeekEntryCount(ctx, stream)
+	release, err := a.transferMemory.reserve(ctx, uint64(entryCount)*jobfs.EntryMemoryBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer release()
+	return a.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.ImportInput(ctx, stream, w, len(job.SharedInputs)) })
 }
 
 // writeInput stores a new image, which write fills. The caller closes it. The code ResourceExhausted means
@@ -122,8 +138,10 @@ func (a *agent) commitInput(ctx context.Context, job *gangpb.Job, image *store.I
 		}
 		saved, err := a.pinAsPlanned(ctx, image, store.Generation{}, plan)
 		if err == nil {
-			checkpoint := &gangpb.Checkpoint{Generation: &gangpb.Generation{}, Directory: saved, StoredBytes: storedBytes, CutTime: timestamppb.Now()}
-			_, err = a.control.CommitCheckpoint(ctx, &gangpb.CommitCheckpointRequest{Job: request.Job, Checkpoint: checkpoint})
+			checkpoint, err := describeInput(ctx, image, saved, &gangpb.Generation{}, storedBytes)
+			if err == nil {
+				_, err = a.control.CommitCheckpoint(ctx, &gangpb.CommitCheckpointRequest{Job: request.Job, Checkpoint: checkpoint})
+			}
 			return err
 		}
 		request.AvoidHosts = append(request.AvoidHosts, plan.DirectoryReplica)

@@ -136,6 +136,12 @@ func (c *jobCluster) KillJob(ctx context.Context, request *gangpb.JobRequest, _ 
 	return &gangpb.Job{}, err
 }
 
+func (c *jobCluster) RequeueJob(ctx context.Context, jobID string) error {
+	child := &gangpb.ChildJob{Spec: &gangpb.JobSpec{Slurm: &gangpb.SlurmJob{PreviousRunId: jobID}}}
+	_, err := c.callAfterCommit(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Submit{Submit: child}})
+	return err
+}
+
 // SubmitJob is called once for each task of an array, or else once.
 func (c *jobCluster) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options client.SubmitOptions) (*gangpb.Job, error) {
 	script, err := io.ReadAll(options.Stdin)
@@ -175,7 +181,7 @@ func (c *jobCluster) FollowJob(ctx context.Context, id string, _ func(*gangpb.Jo
 		if err != nil {
 			return nil, err
 		}
-		index := slices.IndexFunc(response.GetJobs(), func(job *gangpb.JobSummary) bool { return job.GetId() == id })
+		index := slices.IndexFunc(response.GetJobs(), func(job *gangpb.JobSummary) bool { return job.GetNumber() == request.Numbers[0] })
 		if index < 0 {
 			return nil, errInvalidJobID
 		}

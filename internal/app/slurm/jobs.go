@@ -29,11 +29,12 @@ var (
 	stateFailed      = jobState{"FAILED", "F"}
 	stateTimeout     = jobState{"TIMEOUT", "TO"}
 	stateOutOfMemory = jobState{"OUT_OF_MEMORY", "OOM"}
+	stateNodeFailed  = jobState{"NODE_FAIL", "NF"}
 
 	// jobStates also has the states that no job of gang has, because filters may name them.
 	jobStates = []jobState{
-		statePending, stateRunning, stateSuspended, stateCompleting, stateCompleted, stateCanceled, stateFailed, stateTimeout, stateOutOfMemory,
-		{"BOOT_FAIL", "BF"}, {"CONFIGURING", "CF"}, {"DEADLINE", "DL"}, {"NODE_FAIL", "NF"}, {"PREEMPTED", "PR"}, {"REQUEUED", "RQ"},
+		statePending, stateRunning, stateSuspended, stateCompleting, stateCompleted, stateCanceled, stateFailed, stateTimeout, stateOutOfMemory, stateNodeFailed,
+		{"BOOT_FAIL", "BF"}, {"CONFIGURING", "CF"}, {"DEADLINE", "DL"}, {"PREEMPTED", "PR"}, {"REQUEUED", "RQ"},
 		{"REQUEUE_FED", "RF"}, {"REQUEUE_HOLD", "RH"}, {"RESIZING", "RS"}, {"RESV_DEL_HOLD", "RD"}, {"REVOKED", "RV"}, {"SIGNALING", "SI"},
 		{"SPECIAL_EXIT", "SE"}, {"STAGE_OUT", "SO"}, {"STOPPED", "ST"},
 	}
@@ -59,6 +60,8 @@ func getJobState(job *gangpb.JobSummary) jobState {
 		return stateTimeout
 	case job.GetCause() == gangpb.CauseMemoryLimit:
 		return stateOutOfMemory
+	case job.GetCause() == gangpb.CauseHostFailed || job.GetCause() == gangpb.CauseHostUnreachable:
+		return stateNodeFailed
 	}
 	return stateFailed
 }
@@ -94,6 +97,8 @@ func getReasonCode(job *gangpb.JobSummary) string {
 		return cmp.Or(waitReasons[job.GetWaitCause()], "None")
 	case state == stateTimeout:
 		return "TimeLimit"
+	case state == stateNodeFailed:
+		return "NodeDown"
 	case state == stateOutOfMemory:
 		return "OutOfMemory"
 	case job.GetCause() == gangpb.CauseDependencyFailed:
@@ -109,7 +114,7 @@ func getReasonCode(job *gangpb.JobSummary) string {
 // formatExitCode returns CODE:SIGNAL. As from a shell, the code of a script that a signal ended is 128 plus the signal.
 func formatExitCode(job *gangpb.JobSummary) string {
 	switch getJobState(job) {
-	case stateFailed:
+	case stateFailed, stateNodeFailed:
 		return fmt.Sprintf("%d:0", max(job.GetExitCode(), 1))
 	case stateOutOfMemory:
 		return "0:125"

@@ -289,6 +289,9 @@ func waitForJobs(ctx context.Context, cluster Cluster, jobs []*gangpb.Job) error
 	var highest ExitCode
 	for _, job := range jobs {
 		job, err := cluster.FollowJob(ctx, job.GetId(), nil)
+		for err == nil && job.GetSpec().GetSlurm().GetNextRunId() != "" {
+			job, err = cluster.FollowJob(ctx, job.GetSpec().GetSlurm().GetNextRunId(), nil)
+		}
 		if err == nil {
 			job, err = cluster.WaitForDelivery(ctx, job)
 		}

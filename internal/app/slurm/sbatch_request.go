@@ -12,11 +12,11 @@ import (
 
 var sbatchOptions = newOptionTable(optionApplied, `A|account= a|array= b|begin= D|chdir|workdir= comment= C|constraint= c|cpus-per-task= deadline= d|dependency=
 	e|error= export= h|help H|hold ignore-pbs i|input= J|job-name= mem= mem-per-cpu= N|nodes= n|ntasks= ntasks-per-node|tasks-per-node= open-mode=
-	o|output= parsable p|partition= Q|quiet signal= test-only t|time= W|wait wrap= checkpoint-interval= write=`).join(
+	o|output= parsable p|partition= Q|quiet requeue? no-requeue signal= test-only t|time= W|wait wrap= checkpoint-interval= write=`).join(
 	newOptionTable(optionIgnored, `acctg-freq= batch= cluster-constraint= M|clusters|cluster= contiguous S|core-spec= cores-per-socket=
 		cpu-freq= delay-boot= m|distribution= x|exclude= exclusive? extra= B|extra-node-info= get-user-env? gres= gres-flags= hint= kill-on-invalid-dep=
-		L|licenses= mail-type= mail-user= mcs-label= mem-bind= network= nice? k|no-kill? no-requeue ntasks-per-core= ntasks-per-socket= oom-kill-step?
-		O|overcommit s|oversubscribe prefer= priority= profile= propagate? q|qos= requeue? reservation= sockets-per-node= spread-job switches=
+		L|licenses= mail-type= mail-user= mcs-label= mem-bind= network= nice? k|no-kill? ntasks-per-core= ntasks-per-socket= oom-kill-step?
+		O|overcommit s|oversubscribe prefer= priority= profile= propagate? q|qos= reservation= sockets-per-node= spread-job switches=
 		thread-spec= threads-per-core= time-min= tmp= use-min-nodes v|verbose wait-all-nodes= wckey=`),
 	refusedResourceOptions,
 )
@@ -36,6 +36,7 @@ var sbatchVariables = map[string]string{
 	"SBATCH_OPEN_MODE": "open-mode", "SBATCH_OUTPUT": "output", "SBATCH_PARTITION": "partition", "SBATCH_SIGNAL": "signal",
 	"SBATCH_TIMELIMIT": "time", "SBATCH_WAIT": "wait", "SBATCH_GRES": "gres", "SBATCH_GPUS": "gpus", "SBATCH_GPUS_PER_NODE": "gpus-per-node",
 	"SBATCH_GPUS_PER_TASK": "gpus-per-task", "SBATCH_CONTAINER": "container", "SBATCH_CHECKPOINT_INTERVAL": "checkpoint-interval",
+	"SBATCH_REQUEUE": "requeue", "SBATCH_NO_REQUEUE": "no-requeue",
 }
 
 // openModeVariable is "a" or "t", if the option is given.

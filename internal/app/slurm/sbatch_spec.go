@@ -66,6 +66,8 @@ func (s *Session) buildSpec(ctx context.Context, r *batchRequest, script batchSc
 		Partition: r.getValue("partition"), Account: r.getValue("account"), Comment: r.getValue("comment"),
 		Command: script.path, IsSingleton: r.isSingleton, IsHeld: r.has("hold"),
 	}
+	lastRequeueOption, _ := r.findLast("requeue", "no-requeue")
+	slurm.NoRequeue = lastRequeueOption == "no-requeue"
 	for _, name := range slices.Sorted(maps.Keys(r.variables)) {
 		job.Environment = append(job.Environment, name+"="+r.variables[name])
 	}

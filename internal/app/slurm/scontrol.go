@@ -14,7 +14,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/hostlist"
 )
 
-const scontrolOperands = "show hostnames|hostlist|hostlistsorted|config|job ..., hold|release|suspend|resume JOB..., update JobId=JOB TimeLimit=TIME, or ping"
+const scontrolOperands = "show hostnames|hostlist|hostlistsorted|config|job ..., hold|release|suspend|resume|requeue JOB..., update JobId=JOB TimeLimit=TIME, or ping"
 
 var scontrolCommand = &Command{
 	Name: "scontrol", Summary: "Show and control jobs, and expand host lists", operands: scontrolOperands, run: (*Session).runScontrol,
@@ -60,8 +60,8 @@ func (s *Session) runScontrol(ctx context.Context, line commandLine) error {
 		return s.updateJobs(ctx, words)
 	case "ping":
 		return s.pingCluster(ctx)
-	case "requeue", "requeuehold":
-		return fmt.Errorf("%s is not supported: a job continues from its checkpoint instead of starting over; use `gang restart` or `gang resume`, or sbatch for a new run", command)
+	case "requeue":
+		return s.requeueJobs(ctx, words)
 	}
 	return fmt.Errorf("%q is unknown or not supported; the commands are %s", command, scontrolOperands)
 }
@@ -127,12 +127,34 @@ func (s *Session) findJobs(ctx context.Context, lists []string) (Cluster, []*gan
 	return cluster, jobs, err
 }
 
+// findSpecifiedJobs is findJobs, except that lists must not be empty.
+func (s *Session) findSpecifiedJobs(ctx context.Context, lists []string) (Cluster, []*gangpb.JobSummary, error) {
+	if len(strings.Fields(strings.Join(splitItems(lists), " "))) == 0 {
+		return nil, nil, errors.New("no job is specified")
+	}
+	return s.findJobs(ctx, lists)
+}
+
+// requeueJobs leaves the jobs that have not started as they are.
+func (s *Session) requeueJobs(ctx context.Context, lists []string) error {
+	cluster, jobs, err := s.findSpecifiedJobs(ctx, lists)
+	if err != nil {
+		return err
+	}
+	for _, job := range jobs {
+		if job.GetStartTime() == 0 && !job.GetState().IsFinal() {
+			continue
+		}
+		if err := cluster.RequeueJob(ctx, job.GetId()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // changeJobs calls change for each selected job that has not ended.
 func (s *Session) changeJobs(ctx context.Context, lists []string, change func(Cluster, *gangpb.JobSummary) error) error {
-	if len(strings.Fields(strings.Join(splitItems(lists), " "))) == 0 {
-		return errors.New("no job is specified")
-	}
-	cluster, jobs, err := s.findJobs(ctx, lists)
+	cluster, jobs, err := s.findSpecifiedJobs(ctx, lists)
 	if err != nil {
 		return err
 	}
@@ -201,6 +223,7 @@ func (s *Session) describeJob(job *gangpb.JobSummary) []string {
 		identity + " JobName=" + job.GetName(),
 		fmt.Sprintf("UserId=%s(%d) Priority=%d Account=%s", s.getOwnerName(job), job.GetOwner().GetUid(), job.GetPriority(), cmp.Or(slurm.GetAccount(), null)),
 		fmt.Sprintf("JobState=%s Reason=%s ExitCode=%s", getJobState(job).name, getReasonCode(job), formatExitCode(job)),
+		fmt.Sprintf("Requeue=%s Restarts=%d", map[bool]string{false: "1", true: "0"}[slurm.GetNoRequeue()], slurm.GetRestartCount()),
 		fmt.Sprintf("RunTime=%s TimeLimit=%s", formatClock(job.GetRunSeconds()), formatLimited(job, job.GetTimeLimitSeconds(), formatClock)),
 		fmt.Sprintf("SubmitTime=%s EligibleTime=%s", s.formatTime(job.GetSubmitTime(), "Unknown"), s.formatTime(max(job.GetSubmitTime(), job.GetBeginTime()), "Unknown")),
 		fmt.Sprintf("StartTime=%s EndTime=%s", s.formatTime(job.GetStartTime(), "Unknown"), s.formatTime(s.predictEndTime(job), "Unknown")),

@@ -32,6 +32,7 @@ type Cluster interface {
 	gangpb.ClusterClient
 	GetUserName() string
 	SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options client.SubmitOptions) (*gangpb.Job, error)
+	RequeueJob(ctx context.Context, jobID string) error
 	FollowJob(ctx context.Context, idOrName string, onChange func(*gangpb.Job)) (*gangpb.Job, error)
 	WaitForDelivery(ctx context.Context, job *gangpb.Job) (*gangpb.Job, error)
 }

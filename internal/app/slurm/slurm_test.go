@@ -80,6 +80,11 @@ func (c *fakeCluster) CancelJob(_ context.Context, request *gangpb.JobRequest, _
 	return nil, nil
 }
 
+func (c *fakeCluster) RequeueJob(_ context.Context, jobID string) error {
+	c.recordCall("requeue", jobID)
+	return nil
+}
+
 func (c *fakeCluster) KillJob(_ context.Context, request *gangpb.JobRequest, _ ...grpc.CallOption) (*gangpb.Job, error) {
 	c.recordCall("kill", request.GetJob())
 	return nil, nil
@@ -184,6 +189,7 @@ func TestScancelSelectsJobs(t *testing.T) {
 		"scancel 2 3 77":           {"cancel j3"},
 		"scancel 5_[0-1]":          {"cancel j5", "cancel j6"},
 		"scancel -t PENDING 3":     nil,
+		"scontrol requeue 2,3,5":   {"requeue j2", "requeue j3"},
 		"scancel --name preempted": nil,
 		"scancel -u bob -s KILL":   {"kill j9"},
 		"scancel 3 -f -s 12":       {"signal j3 12 SIGNAL_TARGET_ALL"},
@@ -229,7 +235,8 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		{"scancel -u ''", "", "no job"},
 		{"scancel 3.0", "", "step"},
 		{"scontrol hold", "", "no job"},
-		{"scontrol requeue 3", "", "requeue is not supported"},
+		{"scontrol requeue", "", "no job"},
+		{"scontrol requeuehold 3", "", "not supported"},
 	} {
 		cluster := newExampleCluster()
 		if _, err := runCommand(t, cluster, t.TempDir(), test.line, test.stdin); err == nil || !strings.Contains(err.Error(), test.cause) || len(cluster.specs)+len(cluster.calls) > 0 {

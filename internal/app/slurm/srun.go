@@ -45,7 +45,7 @@ func (s *Session) runSrun(ctx context.Context, line commandLine) error {
 	for _, operand := range line.operands {
 		arguments = append(arguments, escapePercent(operand))
 	}
-	spec.Programs[0].Arguments = arguments
+	spec.Programs[0].Arguments, spec.Slurm.IsFromSrun = arguments, true
 	return s.RunAttached(ctx, spec)
 }
 

@@ -61,7 +61,7 @@ func (c *Core) selectBatchDestination(j *job, request scheduler.BatchRequest) (s
 	if j.GetSpec().IsPinned() {
 		return "", fmt.Errorf("it was submitted with --host %s", j.GetSpec().GetHost())
 	}
-	request.Usage, request.CPUClass, request.HostNeeds = getBatchUsage(j.GetSpec()), new(j.record.GetCpuClass()), c.getHostNeeds(j)
+	request.Usage, request.CPUClass, request.HostNeeds = getSavedBatchUsage(j.Job), new(j.record.GetCpuClass()), c.getHostNeeds(j)
 	request.ExcludedHosts = append(slices.Clip(request.ExcludedHosts), j.FindRankHost(0))
 	if request.Host == j.FindRankHost(0) {
 		return "", fmt.Errorf("it runs on host %s already", request.Host)
@@ -82,14 +82,16 @@ func (c *Core) checkBatchHandover(j *job) error {
 	return err
 }
 
-// failsAtFault reports whether the placed job is a batch job that does not restart after cause. One whose command has
-// not run yet loses nothing by a restart, unless it would return to the same host.
+// failsAtFault reports whether the placed job does not restart after cause. One whose command has not run yet loses
+// nothing by a restart, unless it would return to the same host.
 func (j *job) failsAtFault(cause *gangpb.Cause) bool {
 	switch spec := j.GetSpec(); {
 	case j.GetCheckpoint().IsOutput():
 		return true // Its files are published, and no checkpoint of its ranks goes with them.
 	case cause.GetKind() == gangpb.CauseRootReplaced:
 		return false // Its host is sound, and only a restart gives the right result.
+	case spec.GetSlurm().GetNoRequeue():
+		return j.GetState() == stateRunning && cause.GetKind() != gangpb.CauseRequested
 	case spec.IsPinned():
 		return !spec.RestartsAfterFault() || cause.GetMissingPath() != ""
 	default:

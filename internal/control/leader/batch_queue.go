@@ -16,6 +16,13 @@ func getBatchUsage(spec *gangpb.JobSpec) scheduler.BatchUsage {
 	return scheduler.NewBatchUsage(spec.GetBatchCpuCount(), spec.GetBatchMemoryBytes())
 }
 
+// getSavedBatchUsage is getBatchUsage for a job whose input is saved.
+func getSavedBatchUsage(record *gangpb.Job) scheduler.BatchUsage {
+	usage := getBatchUsage(record.GetSpec())
+	usage.DirectoryBytes = int64(min(record.GetCheckpoint().GetInputMemoryBytes(), maxHostCapacity))
+	return usage
+}
+
 // checkBatchAdmission refuses a batch job that cannot be accepted. Otherwise it returns the upload hosts.
 func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) (uploadHosts []string, err error) {
 	if err := validateBatchSettings(spec); err != nil {
@@ -44,7 +51,7 @@ func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) (uploadHosts []string, 
 }
 
 func (c *Core) buildBatchRequest(j *job) scheduler.BatchRequest {
-	request := scheduler.BatchRequest{Usage: getBatchUsage(j.GetSpec()), AvoidHosts: c.listSuspects(j), HostNeeds: c.getHostNeeds(j)}
+	request := scheduler.BatchRequest{Usage: getSavedBatchUsage(j.Job), AvoidHosts: c.listSuspects(j), HostNeeds: c.getHostNeeds(j)}
 	if j.GetIncarnation() == 0 || !j.GetSpec().GetMayLeaveHost() {
 		request.Host = j.GetSpec().GetHost()
 	}
@@ -106,14 +113,17 @@ func describeMissingBatchHost(request scheduler.BatchRequest) string {
 
 // describeBatchUsage returns what a job has declared, or "".
 func describeBatchUsage(usage scheduler.BatchUsage) string {
-	var cpus, memory string
+	var cpus, memory, directory string
 	if usage.CPUs > 0 {
 		cpus = fmt.Sprintf("%d CPUs", usage.CPUs)
 	}
 	if usage.MemoryBytes > 0 {
 		memory = humanize.IBytes(uint64(usage.MemoryBytes))
 	}
-	return joinClauses(" and ", cpus, memory)
+	if usage.DirectoryBytes > 0 {
+		directory = humanize.IBytes(uint64(usage.DirectoryBytes)) + " for the names of input files"
+	}
+	return joinClauses(" and ", cpus, memory, directory)
 }
 
 func validateBatchSettings(spec *gangpb.JobSpec) error {

@@ -82,8 +82,9 @@ func (c *Core) commitInput(caller string, request *gangpb.CommitCheckpointReques
 }
 
 func (c *Core) setCheckpoint(j *job, checkpoint *gangpb.Checkpoint) {
+	inputMemoryBytes := cmp.Or(checkpoint.GetInputMemoryBytes(), j.GetCheckpoint().GetInputMemoryBytes())
 	j.Checkpoint, j.record.SurplusCopies = proto.CloneOf(checkpoint), nil
-	j.Checkpoint.CommitTime = timestamppb.New(c.now)
+	j.Checkpoint.CommitTime, j.Checkpoint.InputMemoryBytes = timestamppb.New(c.now), inputMemoryBytes
 	for _, image := range iterateImages(j.Checkpoint) {
 		image.LostHolders = nil
 	}

@@ -195,6 +195,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			CommodityCPUCount:    len(description.GetCpus()) - int(description.GetReservedCpuCount()),
 			IsThrottled:          h.load.GetCommodityShare() > 0 && h.load.GetCommodityShare() < 1,
 			Batch:                h.batch,
+			BatchDirectoryBytes:  int64(min(description.GetBatchDirectoryBytes(), maxHostCapacity)),
 			CommodityMemoryBytes: int64(min(description.GetCommodityMemoryBytes(), maxHostCapacity)),
 			DrainDelay:           c.getDrainDelay(h),
 			ReplicaCount:         h.replicaCount,

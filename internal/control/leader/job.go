@@ -229,7 +229,7 @@ func (c *Core) chargeJob(j *job, sign int, staleHosts map[string]bool) {
 		h := c.hostsByName[name]
 		h.used = h.used.Add(j.getDemand(), sign*rankCount)
 		if j.isBatch() {
-			h.batch = h.batch.Add(getBatchUsage(j.GetSpec()), sign*rankCount)
+			h.batch = h.batch.Add(getSavedBatchUsage(saved), sign*rankCount)
 		}
 		if sign > 0 {
 			h.jobs[j.GetId()] = j

@@ -45,9 +45,11 @@ func (c *Core) CallForJob(caller string, request *gangpb.CallForJobRequest) (*ga
 
 // createChildJob lets the host uploader save the input of the job, unless an earlier call has.
 func (c *Core) createChildJob(uploader string, user pki.Identity, parent *job, child *gangpb.ChildJob) (*gangpb.Job, error) {
-	spec, err := buildChildSpec(parent.GetSpec(), child.GetSpec())
-	if err != nil {
-		return nil, err
+	spec, err := child.GetSpec(), error(nil)
+	if spec.GetSlurm().GetPreviousRunId() == "" {
+		if spec, err = buildChildSpec(parent.GetSpec(), spec); err != nil {
+			return nil, err
+		}
 	}
 	request := &gangpb.CreateJobRequest{Spec: spec, RequestId: parent.GetId() + "/" + child.GetRequestId(), DryRun: child.GetDryRun()}
 	response, err := c.CreateJob(user, request)

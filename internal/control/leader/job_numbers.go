@@ -55,8 +55,8 @@ func (c *Core) indexStoredNumbers() {
 // addSlurmNumbers completes the spec of a new job that sbatch submitted.
 func (j *job) addSlurmNumbers() {
 	slurm := j.GetSpec().GetSlurm()
-	if slurm == nil {
-		return
+	if slurm == nil || slurm.GetPreviousRunId() != "" {
+		return // A next run has the values of its previous one.
 	}
 	setVariable := func(name string, number uint64) {
 		j.Spec.Environment = slices.DeleteFunc(j.Spec.Environment, func(entry string) bool { return strings.HasPrefix(entry, name+"=") })
@@ -92,7 +92,7 @@ func (s *jobSet) findJobByNumber(reference string) *job {
 	}
 	index, err := strconv.ParseUint(indexText, 10, 32)
 	for _, j := range s.jobs {
-		if array := j.GetSpec().GetSlurm().GetArray(); err == nil && array != nil && array.GetJobNumber() == number && uint64(array.GetIndex()) == index {
+		if array := j.GetSpec().GetSlurm().GetArray(); err == nil && array != nil && array.GetJobNumber() == number && uint64(array.GetIndex()) == index && s.isCurrentRun(j) {
 			return j
 		}
 	}

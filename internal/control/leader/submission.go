@@ -26,6 +26,16 @@ const (
 
 // CreateJob implements gangpb.ClusterServer.CreateJob.
 func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) (*gangpb.CreateJobResponse, error) {
+	switch slurm := request.GetSpec().GetSlurm(); {
+	case slurm.GetNextRunId() != "" || slurm.GetPreviousRunId() != "" && request.GetDryRun():
+		return nil, status.Error(codes.InvalidArgument, "invalid job: it has next_run_id, or previous_run_id in a dry run")
+	case slurm.GetPreviousRunId() != "":
+		return c.createNextRun(caller, slurm.GetPreviousRunId())
+	}
+	return c.createJob(caller, request)
+}
+
+func (c *Core) createJob(caller pki.Identity, request *gangpb.CreateJobRequest) (*gangpb.CreateJobResponse, error) {
 	if len(request.GetRequestId()) > maxRequestIDLength {
 		return nil, status.Errorf(codes.InvalidArgument, "request_id has %d bytes, above the limit of %d", len(request.GetRequestId()), maxRequestIDLength)
 	}

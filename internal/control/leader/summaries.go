@@ -23,7 +23,7 @@ func (c *Core) ListJobSummaries(request *gangpb.ListJobSummariesRequest) []*gang
 	var summaries []*gangpb.JobSummary
 	for _, j := range c.jobs {
 		switch {
-		case isSharedInput(j.Job):
+		case isSharedInput(j.Job) || !c.isCurrentRun(j):
 		case request.GetActiveOnly() && j.GetState().IsFinal() && !j.IsDeliveryPending():
 		case len(isRequested) == 0 || isRequested[j.GetNumber()] || isRequested[j.GetSpec().GetSlurm().GetArray().GetJobNumber()]:
 			summaries = append(summaries, c.buildSummary(j))

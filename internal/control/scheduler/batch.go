@@ -15,6 +15,8 @@ type BatchUsage struct {
 	JobCount int
 	// CPUs and MemoryBytes are what the jobs have declared. Load also counts one CPU for each job that has declared none.
 	CPUs, MemoryBytes, Load int64
+	// DirectoryBytes is the agent's memory for the entries of the jobs' directories.
+	DirectoryBytes int64
 }
 
 // NewBatchUsage returns the usage of one job. Zeros mean undeclared.
@@ -25,7 +27,8 @@ func NewBatchUsage(cpuCount uint32, memoryBytes uint64) BatchUsage {
 // Add returns u plus count times other. The count may be negative.
 func (u BatchUsage) Add(other BatchUsage, count int) BatchUsage {
 	factor := int64(count)
-	return BatchUsage{u.JobCount + other.JobCount*count, u.CPUs + other.CPUs*factor, u.MemoryBytes + other.MemoryBytes*factor, u.Load + other.Load*factor}
+	return BatchUsage{u.JobCount + other.JobCount*count, u.CPUs + other.CPUs*factor, u.MemoryBytes + other.MemoryBytes*factor, u.Load + other.Load*factor,
+		u.DirectoryBytes + other.DirectoryBytes*factor}
 }
 
 // BatchRequest describes a batch job that needs a host.
@@ -59,7 +62,12 @@ func (h *Host) isCandidate(request BatchRequest) bool {
 func (h *Host) hasBatchRoom(used, usage BatchUsage) bool {
 	total := used.Add(usage, 1)
 	return total.JobCount <= MaxBatchJobsPerHost && (usage.CPUs == 0 || total.CPUs <= h.countBatchCPUs()) &&
-		(usage.MemoryBytes == 0 || h.CommodityMemoryBytes == 0 || total.MemoryBytes <= h.CommodityMemoryBytes)
+		(usage.MemoryBytes == 0 || h.CommodityMemoryBytes == 0 || total.MemoryBytes <= h.CommodityMemoryBytes) && h.hasDirectoryRoom(used, usage)
+}
+
+// hasDirectoryRoom admits one directory of any size, so that every job can run.
+func (h *Host) hasDirectoryRoom(used, usage BatchUsage) bool {
+	return usage.DirectoryBytes == 0 || used.DirectoryBytes == 0 || h.BatchDirectoryBytes == 0 || used.DirectoryBytes+usage.DirectoryBytes <= h.BatchDirectoryBytes
 }
 
 func (h *Host) isHarmedByBatchWork() bool {

@@ -42,3 +42,20 @@ func TestAdmitBatchJobs(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeDirectoriesWaitForTheAgentsMemory(t *testing.T) {
+	cluster := NewCluster([]Host{{Name: "a", CommodityCPUCount: 8, BatchDirectoryBytes: 100}, {Name: "b", CommodityCPUCount: 8, BatchDirectoryBytes: 100}})
+	var jobs []QueuedBatchJob
+	for _, directoryBytes := range []int64{500, 50, 50, 0, 50} {
+		usage := NewBatchUsage(0, 0)
+		usage.DirectoryBytes = directoryBytes
+		jobs = append(jobs, QueuedBatchJob{Request: BatchRequest{Usage: usage}})
+	}
+	var hosts []string
+	for _, admission := range cluster.AdmitBatchJobs(jobs, map[string]int64{}) {
+		hosts = append(hosts, admission.Host)
+	}
+	if expected := []string{"a", "b", "b", "a", ""}; !slices.Equal(hosts, expected) {
+		t.Errorf("the hosts are %q, expected %q", hosts, expected)
+	}
+}

@@ -87,6 +87,8 @@ type Host struct {
 	CommodityCPUCount int
 	// CommodityMemoryBytes is 0 when unknown.
 	CommodityMemoryBytes int64
+	// BatchDirectoryBytes bounds Batch.DirectoryBytes, unless it is 0.
+	BatchDirectoryBytes int64
 	// IsThrottled is set while batch work on the host is restrained.
 	IsThrottled bool
 	// ReplicaCount is the number of second copies that running jobs send to this host.

@@ -4,6 +4,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -112,6 +113,7 @@ func WriteStream(ctx context.Context, w io.Writer, contents *Listing, readFile f
 
 func (l *Listing) encode() []*jobfspb.Record {
 	header := &jobfspb.Record_Header{FormatVersion: dirformat.Version, InputId: l.InputID, IsOrdered: l.IsOrdered, DefersRemovals: l.DefersRemovals}
+	header.EntryCount = uint32(len(l.Entries))
 	if l.Stdin != nil {
 		header.StdinSize = &l.Stdin.Size
 	}
@@ -165,6 +167,14 @@ func (r *StreamReader) readRecord() (*jobfspb.Record, error) {
 		err = fmt.Errorf("%w: %w", ErrInvalidStream, err)
 	}
 	return record, err
+}
+
+// PeekEntryCount returns the number of entries that the stream in r announces, and a reader of the whole stream.
+// That reader repeats an error of r, and the count of an invalid stream is 0.
+func PeekEntryCount(ctx context.Context, r io.Reader) (entryCount int, stream io.Reader) {
+	var prefix bytes.Buffer
+	record, _ := NewStreamReader(ctx, io.TeeReader(r, &prefix)).readRecord()
+	return int(record.GetHeader().GetEntryCount()), io.MultiReader(&prefix, r)
 }
 
 // ReadListing reads at most maxRecordCount records. Every path in the result is valid, and every
