@@ -131,3 +131,12 @@ A fifth pass (model-labelled) read the changes from d973bef to 3c757125. It ran 
 
 `TestPriorityOfAUserOrdersTheQueueButPreemptsNoOtherUser` first lifts the default limit on priorities, which is the upgrade step in the changelog. Its assertions are the same.
 `TestDefaultPriorityLimitOrdersOnlyTheOwnersJobs` covers the new default.
+
+## Broken builds without timing
+
+| Test | Change | Strictness |
+|---|---|---|
+| `TestBrokenBuilds` | Gates hold the job until its fault. No periodic cuts except in "no hold", and the default wait for an eviction | The same defects and promises. A scenario now requires its checkpoint to be confirmed. The campaign keeps periodic cuts and both waits |
+| Its "restart after a short pause" | The pause lasts until the restart, or 2.5 s, instead of 0.8 s | Stricter for the unmodified build. The campaign keeps its pause of 0.8 s |
+| The faults "cluster power loss" and "quorum loss, then a crash" | They end when a leader lists all hosts as ready, not before the nodes start | The test was wrong: it allowed a restart only within 5 s, which included the nodes' start and an election. Those 5 s now count from the moment at which a restart is possible. The set of jobs that may restart is the same |
+| `TestSchedules` | Reports exactly the first five failed schedules | Stricter for the broken builds, which further failures on other CPUs could satisfy |

@@ -71,3 +71,24 @@ An earlier series of 40 boots "failed" 38 times, because the firmware's escape c
 | `TestFilesKeepIdentitiesOffsetsAndLocks` | It reached its timeout while it was still advancing, at a load average of 300 | None |
 | `TestOutOfBandByteSurvives`, once | TCP answers a read at the urgent mark with `EAGAIN` while a signal is pending, and the Go runtime sends `SIGURG`. A test that sends it failed 3 of 3 runs | The peek is repeated |
 | `checkpoints/large-rank-survives-prestaging`, 2 of 8 runs | The schedule's first cut saved the rank, so too little was left for a requested one to be prestaged. Three attempts had hidden that | The rank allocates after that cut; 20 of 20 |
+
+## A hang of `test/outbound` and a missed defect
+
+CI refused f933ef9f after `test/outbound` had reached its timeout of 30 minutes, with no stack kept, and after a broken build had passed.
+
+Two amplifiers found the causes. One runs 6 to 8 copies of a test on 4 CPUs of a busy machine. The other is an overlay that puts a delay before each lock, `select` and `close`, and at the
+start of each goroutine and each function with a context: 1,861 sites, of which a random 4% sleep for up to 150 ms, drawn anew every 3 s.
+
+| Failure | Cause | Fix | Before | After |
+|---|---|---|---|---|
+| The last message of a failing job never arrived, and the test waited without a deadline | The product. The job directory counted a snapshot as publishable once it was written. The rank's exit then aborted that cut, and no other was demanded | The host tells the directory of each cut that has not committed | 3 of 37 under contention | 0 of 32 |
+| The same | The product. A rank's exit was published before the VM counted as exited, and a `Stop` in between discarded its unsent bytes | One lock covers both | 1 of 30 with random delays; 6 of 6 with 400 ms at that line | 0 of 12 with the 400 ms |
+| "direct writes store zeros" was not caught | The test. If the stream to the replica lacked a batch, the broken build read its own zeros, aborted the cut and restarted from the input. The scenario ignored the failed request, so the power loss found no checkpoint | A scenario waits for a confirmed checkpoint | 3 of 20 under contention | See below |
+| The unmodified build "restarted with no fault" after a power loss | The test. The fault ended before the nodes were started, and their start and an election had to fit into the 5 s that are allowed for detection. The campaign had the same two faults | Such a fault lasts until a leader has all hosts | 1 of 4, at a load average of 345 | See below |
+
+Wrong guesses for the missed defect were a job that ends before its fault, and a save of the urgent class, which uses no direct writes. The first was possible for every scenario, however.
+So were a periodic cut just before a restart, a hold during the 300 ms in which the directory had to change, a disk that was filled only after the cut, and a 600 ms timeout that missed an 800 ms pause.
+The job now waits at gates, at known steps and with messages in flight, and each scenario waits for the event that it needs.
+
+Each wait of `testcluster` has a deadline of 10 minutes, which `GANG_TEST_WAIT_TIMEOUT` shortens. A failed test prints the unfinished jobs, the last events and the end of each log, and after a
+timeout it keeps the nodes' stacks. A cluster also reports 30 s before its package's timeout, which covers all other waits.

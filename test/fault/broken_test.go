@@ -6,13 +6,19 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/testsupport/mutation"
 )
 
 var brokenFlag = flag.Bool("broken", false, "run TestBrokenBuilds, which builds gang once for each defect")
+
+// firstGate is the step in which a job waits for its fault.
+const firstGate = 30
 
 // defect is a deliberate bug, with a fault that exposes it and the promise that it breaks.
 type defect struct {
@@ -32,18 +38,14 @@ var defects = []defect{
 		{File: "internal/control/leader/commit.go", Old: "if len($hosts) < s.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < s.countRequiredCopies("},
 		{File: "internal/app/agent/agent_service.go", Old: "func (s *agentService) CopyImage(", New: "func (s *agentService) UnusedCopyImage("},
 	}, func(i *injection) {
-		i.requestOperation(OperationCheckpoint)
+		i.commitCheckpoint()
 		i.replaceDisk(i.getLastRankHost())
 	}, PromiseSaved, nil},
 
 	{"commit without fsync", []mutation.Substitution{
 		{File: "internal/storage/store/vfs/os.go", Old: "unix.Fdatasync(f.descriptor)", New: "nil"},
 		{File: "internal/storage/store/vfs/os.go", Old: "return directory.Sync()", New: "return nil"},
-	}, func(i *injection) {
-		i.requestOperation(OperationCheckpoint)
-		i.cutPower(i.listNodes()...)
-		i.allowRestartsOn(i.hosts...)
-	}, PromiseOutput, nil},
+	}, cutPowerAfterCommit, PromiseOutput, nil},
 
 	{"direct writes store zeros", []mutation.Substitution{
 		{File: "internal/storage/store/vfs/os.go", Old: "length, err = f.WriteAt(data, offset)", New: "length, err = f.WriteAt(make([]byte, len(data)), offset)"},
@@ -51,34 +53,30 @@ var defects = []defect{
 		{File: "internal/storage/store/segment.go", Old: "len(runs) == 1 && len(data) >= minWritebackBytes", New: "len(runs) == 1"},
 		// A scrub would abort every checkpoint, and the held job would wait for the test's timeout.
 		{File: "internal/storage/store/pin.go", Old: "own.scrub(ctx)", New: "error(nil)"},
-	}, func(i *injection) {
-		i.requestOperation(OperationCheckpoint)
-		i.cutPower(i.listNodes()...)
-		i.allowRestartsOn(i.hosts...)
-	}, PromiseOutput, nil},
+	}, cutPowerAfterCommit, PromiseOutput, nil},
 
 	{"drop in-flight bytes", []mutation.Substitution{
 		{File: "internal/runtime/vnet/capture.go", Old: "counters.CapturedBytes = uint64(len(saved.Inbound))", New: "counters.CapturedBytes, saved.Inbound = uint64(len(saved.Inbound)), nil"},
 	}, func(i *injection) {
-		for range 3 {
+		for step := firstGate + gateInterval; step <= firstGate+3*gateInterval; step += gateInterval {
 			// After a failure the job hangs, and further requests would only wait for their timeouts.
 			if !i.requestOperation(OperationCheckpoint) || !i.requestOperation(OperationRestart) {
 				return
 			}
-			time.Sleep(300 * time.Millisecond)
+			i.openGatesBefore(step)
+			if !i.isAdvancingTo(step - 1) {
+				return
+			}
 		}
 	}, PromiseOutput, nil},
 
 	{"forget dirty pages on abort", []mutation.Substitution{
 		{File: "internal/runtime/vm/memory/snapshot.go", Old: "Discard() { s.finish(false) }", New: "Discard() { s.finish(true) }"},
 	}, func(i *injection) {
-		i.requestOperation(OperationCheckpoint)
-		i.waitForMoreSteps(10)
-		i.requestOperation(OperationCheckpoint)
-		release := fillDisk(i.getLastRankHost())
-		time.Sleep(2500 * time.Millisecond)
-		release()
-		i.requestOperation(OperationCheckpoint)
+		i.commitCheckpoint()
+		i.runToGate(100)
+		i.abortSaveOn(i.getLastRankHost())
+		i.commitCheckpoint()
 		i.requestOperation(OperationRestart)
 	}, PromiseOutput, (*cluster).separateScratchFromStores},
 
@@ -88,16 +86,28 @@ var defects = []defect{
 	}, func(i *injection) {
 		i.managers[0].kill()
 		i.managers[1].kill()
-		time.Sleep(4 * time.Second)
+		// These steps take twice the interval.
+		i.openGatesBefore(firstGate + 170)
+		i.isAdvancingTo(firstGate + 169)
 		i.getLastRankHost().kill()
-	}, PromiseLostWork, nil},
+		i.waitForNodes()
+	}, PromiseLostWork, func(c *cluster) { c.shapes[0].Interval = scenarioShape.Interval }},
 
 	{"job directory not rolled back", []mutation.Substitution{
 		{File: "internal/host/worker/cut.go", Old: "replica := step.Plan.DirectoryReplica", New: `j.shared.directoryImages.discard()
-			time.Sleep(300 * time.Millisecond)
+			// Each step adds about 100 bytes to the log.
+			for size, end := j.shared.log.GetSize()+2000, time.Now().Add(3*time.Second); !j.stopped && j.shared.log.GetSize() < size && time.Now().Before(end); {
+				time.Sleep(10 * time.Millisecond)
+			}
 			j.shared.directoryImages.snapshot, _ = j.shared.files.Snapshot()
 			replica := step.Plan.DirectoryReplica`},
-	}, restartAfterMoreSteps, PromiseOutput, nil},
+	}, func(i *injection) {
+		// The first checkpoint replaces the early one of the schedule. The ranks run during the save of the second.
+		i.commitCheckpoint()
+		i.openGatesBefore(scenarioShape.StepCount)
+		i.commitCheckpoint()
+		i.requestOperation(OperationRestart)
+	}, PromiseOutput, nil},
 
 	{"replayed output printed twice", []mutation.Substitution{
 		{File: "internal/storage/joblog/printer.go", Old: "data, hasDiverged := p.streams[key].skipReplayed(data, reportRevision)", New: "data, hasDiverged, _ := data, false, reportRevision"},
@@ -121,13 +131,51 @@ var defects = []defect{
 		{File: "internal/control/coordinator/liveness.go", Old: "c.listSilentHosts($timeouts.Failure); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
 	}, func(i *injection) {
 		job := i.getScenarioJob()
-		i.pauseBriefly(i.getNode(slices.DeleteFunc(ListJobHosts(job), func(host string) bool { return host == job.Coordinator })[0]))
+		victim := i.getNode(slices.DeleteFunc(ListJobHosts(job), func(host string) bool { return host == job.Coordinator })[0])
+		victim.setFrozen(true)
+		defer victim.setFrozen(false)
+		pollUntil(2500*time.Millisecond, func() bool { return i.getScenarioJob().GetState() != job.State })
 	}, PromiseIsolation, nil},
 }
 
+// commitCheckpoint returns once the cluster has confirmed a checkpoint, or the job has ended. A broken build may notice
+// its own damage and abort a cut, after which a fault would find no checkpoint to expose.
+func (i *injection) commitCheckpoint() {
+	requireSuccess(i.t, waitUntil("a confirmed checkpoint", func() bool { return i.getScenarioJob() == nil || i.requestOperation(OperationCheckpoint) }))
+}
+
+// isAdvancingTo returns true once the job has completed step, and false once it has stood still for stallTimeout.
+func (i *injection) isAdvancingTo(step int) (isReached bool) {
+	const stallTimeout = 4 * time.Second
+	startTime := i.history.GetTime()
+	pollUntil(waitTimeout, func() bool {
+		current, stepTime := i.getLastStep(scenarioJob)
+		isReached = current >= step
+		return isReached || i.history.GetTime()-max(startTime, stepTime) > stallTimeout
+	})
+	return isReached
+}
+
+// abortSaveOn keeps the disk of victim full until a requested cut has been aborted.
+func (i *injection) abortSaveOn(victim *node) {
+	var isAborted atomic.Bool
+	i.logs.setTrigger(func(record logRecord) { isAborted.CompareAndSwap(false, record.Event == gangpb.EventCheckpointAborted) })
+	defer i.logs.setTrigger(nil)
+	defer fillDisk(victim)()
+	i.tasks.Go(func() { i.requestOperation(OperationCheckpoint) })
+	requireSuccess(i.t, waitUntil("an aborted cut", isAborted.Load))
+}
+
+func cutPowerAfterCommit(i *injection) {
+	i.commitCheckpoint()
+	i.cutClusterPower()
+}
+
+// restartAfterMoreSteps leaves an observer 2 s to see that the job has gone back behind either gate.
 func restartAfterMoreSteps(i *injection) {
-	i.requestOperation(OperationCheckpoint)
-	i.waitForMoreSteps(20)
+	i.runToGate(100)
+	i.commitCheckpoint()
+	i.runToGate(180)
 	i.requestOperation(OperationRestart)
 }
 
@@ -156,12 +204,20 @@ func TestBrokenBuilds(t *testing.T) {
 	}
 }
 
+// runScenario leaves nothing to the machine's speed: gates hold the job, no periodic cut replaces the one that a
+// fault needs, and no host is evicted for being slow.
 func (d defect) runScenario(t *testing.T, gangPath string) *Report {
-	c := startCluster(t, gangPath, 1, []Shape{scenarioShape})
+	c := startClusterWithWait(t, gangPath, 1, []Shape{scenarioShape}, liveness.DefaultEvictionTimeout)
+	c.shapes[0].Interval = time.Hour
+	c.addGates(firstGate)
 	if d.prepare != nil {
 		d.prepare(c)
 	}
-	report, _ := c.runScenario(d.inject)
+	report, _ := c.runScenario(func(i *injection) {
+		i.runToGate(firstGate)
+		d.inject(i)
+		i.openGatesBefore(scenarioShape.StepCount + 1)
+	})
 	return report
 }
 

@@ -272,17 +272,18 @@ func (c *cluster) startStoppedNodes() {
 	}
 }
 
-func (c *cluster) findBlockingReason(since time.Duration) string {
+// findReadyStores starts the nodes that are down. It returns the store ID of each host, or which nodes do not serve yet.
+func (c *cluster) findReadyStores() (storeIDs map[string]string, blockingReason string) {
 	c.startStoppedNodes()
 	for _, manager := range c.managers {
 		if !daemon.IsReady(manager.getDiskPath(".")) {
-			return manager.name + " is not ready"
+			return nil, manager.name + " is not ready"
 		}
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
 	defer cancel()
 	response, err := c.workload.Client.ListHosts(ctx, &emptypb.Empty{})
-	storeIDs := map[string]string{}
+	storeIDs = map[string]string{}
 	for _, host := range response.GetHosts() {
 		if host.GetQuarantine().GetFault().GetKind() == gangpb.FaultFlapping {
 			// Its probation exceeds waitTimeout. A host with any other kind of quarantine must return by itself.
@@ -293,7 +294,15 @@ func (c *cluster) findBlockingReason(since time.Duration) string {
 		}
 	}
 	if len(storeIDs) < c.hostCount {
-		return fmt.Sprintf("the ready hosts are %v (error: %v)", storeIDs, err)
+		return nil, fmt.Sprintf("the ready hosts are %v (error: %v)", storeIDs, err)
+	}
+	return storeIDs, ""
+}
+
+func (c *cluster) findBlockingReason(since time.Duration) string {
+	storeIDs, blockingReason := c.findReadyStores()
+	if blockingReason != "" {
+		return blockingReason
 	}
 	for _, job := range c.workload.ListJobs() {
 		for _, image := range job.Checkpoint.ListImages() {

@@ -27,6 +27,12 @@ func (i *injection) cutPower(nodes ...*node) {
 	}
 }
 
+func (i *injection) cutClusterPower() {
+	i.allowRestartsOn(i.hosts...)
+	i.cutPower(i.listNodes()...)
+	i.waitForNodes()
+}
+
 // cutHostPower also silences the host, since a machine without power resets no connection.
 func (i *injection) cutHostPower() {
 	victim := i.pickVictim()
@@ -46,12 +52,14 @@ func (i *injection) fillDisk() {
 func fillDisk(victim *node) (release func()) {
 	filler, err := os.Create(victim.getDiskPath("filler"))
 	requireSuccess(victim.cluster.t, err)
+	// This fails with ENOSPC, and keeps what it allocated until then.
+	allocate := func() { _ = unix.Fallocate(int(filler.Fd()), 0, 0, victim.cluster.diskBytes) }
+	allocate()
 	stop, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for isActive := true; isActive; isActive = sleepUnlessStopped(victim.cluster.ctx, stop, 50*time.Millisecond) {
-			// This fails with ENOSPC, and keeps what it allocated until then.
-			_ = unix.Fallocate(int(filler.Fd()), 0, 0, victim.cluster.diskBytes)
+		for sleepUnlessStopped(victim.cluster.ctx, stop, 50*time.Millisecond) {
+			allocate()
 		}
 	}()
 	return func() {

@@ -33,7 +33,7 @@ var faultKinds = []faultKind{
 	{"pause at a step", 2, false, func(i *injection) { i.disturbAtStep(i.pickStepFault(), true) }},
 	{"second crash during recovery", 2, false, (*injection).crashDuringRecovery},
 	{"host power loss", 1, false, (*injection).cutHostPower},
-	{"cluster power loss", 1, false, func(i *injection) { i.cutPower(i.listNodes()...); i.allowRestartsOn(i.hosts...) }},
+	{"cluster power loss", 1, false, (*injection).cutClusterPower},
 	{"agent pause", 1, false, (*injection).pauseAgent},
 	{"host pause", 1, false, (*injection).pauseHost},
 	{"host pause of 0.8 s", 2, false, func(i *injection) { i.pauseBriefly(i.pickNode(i.hosts)) }},
@@ -146,6 +146,14 @@ func (i *injection) waitForJobs(since time.Duration, avoidedHosts ...string) {
 	})
 }
 
+// waitForNodes ends a fault that has left no leader. No job can restart before the nodes are back and have elected one.
+func (i *injection) waitForNodes() {
+	requireSuccess(i.t, waitUntil("a leader to which all hosts are ready", func() bool {
+		_, blockingReason := i.findReadyStores()
+		return blockingReason == ""
+	}))
+}
+
 func (i *injection) waitForNewLeader() {
 	requireSuccess(i.t, waitUntil("a new leader", func() bool { return i.logs.getLeader() != i.oldLeader }))
 }
@@ -236,4 +244,5 @@ func (i *injection) loseQuorumThenCrash() {
 	for _, manager := range paused {
 		manager.setFrozen(false)
 	}
+	i.waitForNodes()
 }

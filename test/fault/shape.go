@@ -63,6 +63,8 @@ type Shape struct {
 	MemoryMiB       int    `json:"memory_mib,omitempty"`
 	ChangingPercent int    `json:"changing_percent,omitempty"`
 	Launch          Launch `json:"launch,omitempty"`
+	// GateDirectory, unless it is empty, has the files that let the job pass each tenth step.
+	GateDirectory string `json:"gate_directory,omitempty"`
 	// Expected is the output under mpirun.
 	Expected Output `json:"expected,omitempty"`
 }
@@ -109,6 +111,9 @@ func (s Shape) formatProgram(stepperPath string, jobNumber int) []string {
 	if s.MemoryMiB > 0 {
 		words = append(words, fmt.Sprintf("memory=%d,%d", s.MemoryMiB, s.ChangingPercent))
 	}
+	if s.GateDirectory != "" {
+		words = append(words, "gates="+s.GateDirectory)
+	}
 	if s.Launch == LaunchBatch {
 		words = append(words, "serial")
 	}
@@ -124,8 +129,12 @@ func (s Shape) formatSubmission(name string, holdsOutput bool) []string {
 	case LaunchSbatch:
 		return strings.Fields(fmt.Sprintf("%s --job-name %s --ntasks %d --mem-per-cpu %dM --checkpoint-interval %v", s.Launch, name, s.RankCount, memoryMiB, s.Interval))
 	default:
-		return strings.Fields(fmt.Sprintf("%s --name %s -n %d --memory-per-rank %dMiB --ranks-per-vm %d --checkpoint-interval %v --mitigation %s --saved-output=%t --",
+		words := strings.Fields(fmt.Sprintf("%s --name %s -n %d --memory-per-rank %dMiB --ranks-per-vm %d --checkpoint-interval %v --mitigation %s --saved-output=%t",
 			cmp.Or(s.Launch, "run"), name, s.RankCount, memoryMiB, max(s.RanksPerVM, 1), s.Interval, s.getMitigation(), holdsOutput))
+		if s.GateDirectory != "" {
+			words = append(words, "--mount", s.GateDirectory)
+		}
+		return append(words, "--")
 	}
 }
 

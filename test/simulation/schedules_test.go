@@ -69,6 +69,7 @@ func runCampaign(lastSeed uint64) (counts map[string]int, failedSeeds []uint64) 
 	// The live heap is tiny, so the default setting would collect all the time.
 	defer debug.SetGCPercent(debug.SetGCPercent(1600))
 	counts = map[string]int{}
+	seedsByNumber := map[uint64]uint64{}
 	var mu sync.Mutex
 	var numbers atomic.Uint64
 	var tasks sync.WaitGroup
@@ -82,9 +83,9 @@ func runCampaign(lastSeed uint64) (counts map[string]int, failedSeeds []uint64) 
 					counts[kind] += count
 				}
 				if s.violation != nil {
-					failedSeeds = append(failedSeeds, seed)
+					seedsByNumber[number] = seed
 				}
-				if len(failedSeeds) >= maxFailureCount {
+				if len(seedsByNumber) >= maxFailureCount {
 					numbers.Store(2 * lastSeed)
 				}
 				mu.Unlock()
@@ -92,7 +93,10 @@ func runCampaign(lastSeed uint64) (counts map[string]int, failedSeeds []uint64) 
 		})
 	}
 	tasks.Wait()
-	slices.Sort(failedSeeds)
+	// Which further schedules have run depends on the number of CPUs and on timing.
+	for _, number := range slices.Sorted(maps.Keys(seedsByNumber))[:min(len(seedsByNumber), maxFailureCount)] {
+		failedSeeds = append(failedSeeds, seedsByNumber[number])
+	}
 	return counts, failedSeeds
 }
 

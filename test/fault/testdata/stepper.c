@@ -6,7 +6,8 @@
 // CPU time instead, so that noise slows the rank. With "files", the ranks also write large and shared
 // files, and read what the others wrote. "memory=MEBIBYTES,CHANGING_PERCENT" adds the array of large_memory.h,
 // which has that size in the last rank and 40% of it in the others. "serial" makes no MPI call, and
-// "first=N" adds N to the steps in the process name.
+// "first=N" adds N to the steps in the process name. With "gates=DIRECTORY", each tenth step waits, with its messages
+// in flight, until DIRECTORY has a file with the step's number as its name.
 //
 // Up to MAX_PEERS ranks exchange messages in all pairs. A larger gang is a torus, and writes files
 // and standard output rarely, as a model does.
@@ -36,6 +37,7 @@ enum {
   RECORD_WORDS = 375,
   RECORD_COUNT = 96,
   LARGE_FILE_INTERVAL = 5,
+  GATE_INTERVAL = 10,
 };
 
 static uint64_t memory[PAGE_COUNT * PAGE_WORDS];
@@ -179,6 +181,12 @@ static void compute_milliseconds(int milliseconds) {
   }
 }
 
+static void wait_for_gate(const char *directory) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s/%d", directory, step);
+  while (access(path, F_OK) != 0) sleep_milliseconds(10);
+}
+
 static void publish_step(int job_number) {
   char name[32];
   snprintf(name, sizeof name, "@%05x%02x%06x", job_number, rank, first_step + step);
@@ -187,7 +195,9 @@ static void publish_step(int job_number) {
 
 int main(int argc, char **argv) {
   int is_computing = 0, has_large_files = 0, is_serial = 0, mebibytes = 0, changing_percent = 0;
+  const char *gate_directory = NULL;
   for (int index = 5; index < argc; index++) {
+    if (strncmp(argv[index], "gates=", 6) == 0) gate_directory = argv[index] + 6;
     is_computing |= strcmp(argv[index], "compute") == 0;
     has_large_files |= strcmp(argv[index], "files") == 0;
     is_serial |= strcmp(argv[index], "serial") == 0;
@@ -221,6 +231,7 @@ int main(int argc, char **argv) {
     MPI_Request requests[MAX_PEERS];
     MPI_Status statuses[MAX_PEERS];
     send_messages(requests);
+    if (gate_directory != NULL && step % GATE_INTERVAL == 0) wait_for_gate(gate_directory);
     (is_computing ? compute_milliseconds : sleep_milliseconds)(step_milliseconds);
     receive_messages();
     if (!is_serial) MPI_Waitall(peer_count, requests, statuses);
