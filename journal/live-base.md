@@ -97,6 +97,24 @@ A directory that the job created had no base, so that creations in it could be d
 
 It cost the delegation, until that was [extended to live directories](job-directory-speed.md#creations-in-live-directories): a creation in such a directory was like one in a linked directory in the table above, about five times slower. Each removed file that a checkpoint had keeps 128 bytes of metadata, now also below a removed directory.
 
+## A directory that the job has removed
+
+A publication or a fetch of an earlier checkpoint can create a directory after the job has removed it. Its identity is unknown, so the whiteout hid every directory of that name, also someone else's.
+
+| Option | Result |
+|---|---|
+| End the whiteout at the next publication | The server does not learn of a fetch, and a job without publications would keep it |
+| A hidden link beside each directory of a provisional output | Exact without extended attributes. But the links stay in every tree that a consumer moves or archives |
+| Show every hidden directory that has a foreign entry | `mv incoming batch; mkdir incoming` would get `EEXIST` if a file arrived during the copy, and so would the replay of `mkdir out` after the user has put a plot there |
+| **The transfer's mark. Without one, a foreign entry, but only if the base lacked the directory at its removal** | Chosen |
+
+The mark follows the `mkdir`, so a transfer creates a directory with mode 1700 and changes that after the mark. A temporary name and a rename would do too, but NFS has no `RENAME_NOREPLACE`.
+The manifest has only hashes of the ancestors' IDs, so a successor takes any job's mark for its own, and relies on the entries.
+
+My first version dropped the whiteout of a restored directory without an identity. The model test failed in its first seed: that had also hidden the subdirectories of a renamed tree.
+
+Without extended attributes, an empty directory cannot be told from the job's own.
+
 ## Published files
 
 A published file stayed the job's own, so the job missed a later edit or removal.

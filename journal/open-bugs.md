@@ -8,7 +8,6 @@ The README's known issues give the trigger, effect and test of each expected fai
 |---|---|
 | An uploaded root, or a run directory outside a live base, that the host replaces | Its mount point is the host's own directory entry, so the mount detaches. That is detected, and the job restarts: [roots](roots.md) |
 | `pipe-keeps-rolled-back-number` | A pipe cannot be both prompt and exact. The exact default was built, and stalled programs that wait for a line: [the options](redirected-output.md#the-default-for-a-pipe) |
-| `removed-directory-hides-arrival` | A publication or a fetch of the earlier checkpoint can still create the job's own directory there, so every directory of that name is hidden. The transfer's origin mark could tell them apart, but it follows the `mkdir`, and NFS 3 has none. Showing a directory once it has an entry that is not the job's would still hide an empty one. Neither was built |
 | Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
 | [static-blocked-vfork-fails-job](blocked-vfork.md), `held-named-pipe-fails-job` | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
 | A reset of a stream between ranks restarts the job | Linux discards its unsent bytes: [resumable connections](resumable-connections.md) |

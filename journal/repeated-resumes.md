@@ -53,6 +53,26 @@ The resume now compares the identity of each known directory that has an input t
 the originals' names and the undone changes are keyed by the old one, and a second resume would need both. A directory that the checkpoint does not know has no identity, and counts as removed.
 The failed resume writes the output once more, at the old path, so the user must replace that copy.
 
-If the job has itself followed the rename after its checkpoint, the undone changes have the new path and the checkpoint the old one. The resumed job then fails as if it had changed
-files under both: `directory/resume-fails-after-followed-rename`.
-If the host reverses that rename, nothing hides the output at the old path: `directory/reversed-rename-shows-later-output`. Both need the undone changes keyed by the directory's identity, which was not built.
+The user may have renamed the directory to keep the failed run's results, which a resume there would remove.
+
+## A rename that the rolled-back run has followed
+
+The undone changes then had the new path and the checkpoint the old one. The resumed job failed as if it had changed files under both. If the host had reversed the rename, nothing hid the output.
+
+| Option | Result |
+|---|---|
+| Key the undone changes by the directory's identity | A directory that an output creates has none, and the transfer's marks would still have the old path |
+| Import the rolled-back versions as inputs that the job has replaced | Needs no change of the transfer, but a second resume would restore them |
+| **Move the checkpoint's directory to its path in the output, list the changes, and move both back if the host has the old name** | Chosen. It reuses the move of a running job, and needs one `stat` and no search |
+
+The tree lists its moves. The resume finds an original under the names of its former paths. The first transfer that learns of a move copies the marks and its record to the new path.
+Trying the former paths in every transfer would be simpler, but a published file that the user later moves into that directory would be removed as obsolete.
+The copied marks also ended the conflict that a resumed job had with its own earlier output in a renamed directory, which was kept as `NAME.replaced`.
+
+`TestRandomResumesFollowTheHostsRenames` runs the random scripts in a directory that the host renames between them.
+
+| Found by | Cause | Now |
+|---|---|---|
+| 3 of 24 seeds | A restored directory had no identity until its first lookup, so a rename before that was a removal | The resume reads it |
+| Reading | The whiteouts for an output below a directory that the checkpoint had removed were dropped, so `mkdir` showed that output | They are nested in that directory's whiteout |
+| Reading | A directory that came back to its first name counted its superseded tails twice | The move deletes the inputs at the old path |

@@ -275,3 +275,43 @@ func TestDirectoryArrivesWhereTheJobRemovedAPublishedOne(t *testing.T) {
 	RunOnHost(j.WorkingDirectory, "mv -T next request")
 	ExpectEqual(t, "the new directory", j.mounts[1].RunScript(t, "ls request"), "second")
 }
+
+func TestRemovedDirectoryHidesOnlyWhatTheJobsTransferCreates(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, base string) {
+		j := StartLiveJob(t, base)
+		mount := j.Mount(0, 0)
+		mount.RunScript(t, "mkdir -p own/deep foreign filled/deep rewritten; echo job | tee own/deep/file filled/deep/own rewritten/file")
+		j.Checkpoint(mount)
+		mount.RunScript(t, "rm -r own foreign filled rewritten")
+		RunOnHost(base, "mkdir foreign; echo first >foreign/file")
+		ExpectEqual(t, "the view before the transfer", mount.RunScript(t, "cat foreign/file; ls"), "first foreign")
+		j.WriteLiveOutput(false)
+		other := j.Mount(1, 1)
+		ExpectEqual(t, "the view after the transfer", other.RunScript(t, "test ! -e own; ls"), "foreign")
+		RunOnHost(base, "echo second >filled/deep/arrived; echo third >rewritten/file; touch -d @1600000000 rewritten/file")
+		ExpectEqual(t, "the view after the arrivals", other.RunScript(t, "ls; cat filled/deep/* rewritten/file; rm filled/deep/arrived"), "filled foreign rewritten second third")
+		j.Checkpoint(mount, other)
+		ExpectEqual(t, "the warnings", strings.Join(j.WriteLiveOutput(true).Warnings, "; "), "")
+		ExpectTree(t, base, map[string]string{
+			"filled": "directory 755", "filled/deep": "directory 755", "foreign": "directory 755", "foreign/file": `644 "first\n"`,
+			"rewritten": "directory 755", "rewritten/file": `644 "third\n"`,
+		})
+	})
+}
+
+func TestEmptyDirectoryArrivesWhereTheJobHadOne(t *testing.T) {
+	base := t.TempDir()
+	j := StartLiveJob(t, base)
+	mount := j.Mount(0, 0)
+	mount.RunScript(t, "mkdir removed unmarked")
+	j.Checkpoint(mount)
+	mount.RunScript(t, "rmdir removed unmarked")
+	j.Checkpoint(mount)
+	resume := j.saveResumePoint()
+	mount.RunScript(t, "mkdir undone")
+	j.Checkpoint(mount)
+	resume()
+	// A transfer has not marked the last one yet.
+	RunOnHost(base, "mkdir removed undone; mkdir -m 1700 unmarked")
+	ExpectEqual(t, "the directories", j.Mount(0, 0).RunScript(t, "ls"), "removed undone")
+}

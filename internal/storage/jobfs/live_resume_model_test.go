@@ -22,7 +22,7 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
-var resumeSeedCount = flag.Uint64("resume-seed-count", 24, "the number of seeds of TestRandomResumesMatchAPlainDirectory")
+var resumeSeedCount = flag.Uint64("resume-seed-count", 24, "the number of seeds of each test of random resumes")
 
 const (
 	resumeModelInput = `mkdir -p d/s e; n=0; for f in a b d/a d/b e/a d/s/a; do echo old-$f >$f; touch -d @$((1600000000 + n)) $f; n=$((n + 1)); done; ln -s a l`
@@ -109,6 +109,8 @@ type resumeModel struct {
 	random *rand.Rand
 	mount  TestMount
 	plain  string
+	// directory is where the job runs the scripts, relative to its working directory.
+	directory string
 	// committedScripts lead to the job's resume point.
 	committedScripts []string
 }
@@ -116,7 +118,7 @@ type resumeModel struct {
 func (m *resumeModel) runScript(script string) {
 	m.Helper()
 	expected := TestMount{Config: fsclient.MountConfig{Path: m.plain}}.RunScript(m.T, script)
-	if difference := cmp.Diff(expected, m.mount.RunScript(m.T, script)); difference != "" {
+	if difference := cmp.Diff(expected, m.mount.RunScript(m.T, "cd ./"+m.directory+"\n"+script)); difference != "" {
 		m.Fatalf("output of %s (-expected +actual):\n%s", script, difference)
 	}
 }
@@ -189,6 +191,69 @@ func TestRandomResumesMatchAPlainDirectory(t *testing.T) {
 			m.runScript(resumeModelView)
 			ExpectEqual(t, "the warnings of the last output", strings.Join(m.job.WriteLiveOutput(true).Warnings, "; "), "")
 			ExpectTree(t, base, describeTree(m.plain))
+		})
+	}
+}
+
+// renameOnHost renames the model's directory.
+func (m *resumeModel) renameOnHost(newPath string) {
+	m.Logf("rename: %s to %s", m.directory, newPath)
+	Check(os.Rename(filepath.Join(m.job.WorkingDirectory, m.directory), filepath.Join(m.job.WorkingDirectory, newPath)))
+	m.directory = newPath
+}
+
+// TestRandomResumesFollowTheHostsRenames runs the scripts in a directory that the host renames between them. Before a resume,
+// the host may give it the name that the resume point knows again.
+func TestRandomResumesFollowTheHostsRenames(t *testing.T) {
+	for seed := range *resumeSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			base, renameCount := t.TempDir(), 0
+			m := &resumeModel{T: t, random: rand.New(rand.NewPCG(seed, 1)), plain: t.TempDir(), directory: "active", committedScripts: []string{resumeModelInput}}
+			RunOnHost(base, "mkdir active archive; cd active; "+resumeModelInput)
+			RunOnHost(m.plain, resumeModelInput)
+			m.job = StartLiveJob(t, base)
+			m.mount = m.job.Mount(0, 0)
+			runScripts := func() (scripts []string) {
+				for range 1 + m.random.IntN(2) {
+					if m.random.IntN(2) == 0 {
+						renameCount++
+						parent := filepath.Dir(m.directory)
+						m.renameOnHost(fmt.Sprint([]string{"", "archive/"}[m.random.IntN(2)], "name", renameCount))
+						m.mount.RunScript(t, "ls "+parent) // The job notices the rename.
+					}
+					scripts = append(scripts, m.runRandomScript())
+				}
+				return scripts
+			}
+			m.runScript("true")
+			m.job.Checkpoint(m.mount)
+			resume, committedDirectory := m.job.saveResumePoint(), m.directory
+			for range 2 + m.random.IntN(3) {
+				if m.random.IntN(3) == 0 {
+					m.committedScripts = append(m.committedScripts, runScripts()...)
+					resume, committedDirectory = m.job.saveResumePoint(), m.directory
+					m.Log("commit")
+				}
+				runScripts()
+				if m.random.IntN(4) > 0 {
+					m.Log("transfer")
+					ExpectEqual(t, "the warnings", strings.Join(m.job.WriteLiveOutput(false).Warnings, "; "), "")
+				}
+				if m.directory != committedDirectory && m.random.IntN(2) == 0 {
+					m.renameOnHost(committedDirectory)
+				}
+				m.Log("resume")
+				resume()
+				m.mount, m.plain = m.job.Mount(0, 0), t.TempDir()
+				RunOnHost(m.plain, strings.Join(m.committedScripts, "\n"))
+				if m.random.IntN(2) == 0 {
+					m.runScript(resumeModelView)
+				}
+			}
+			m.runRandomScript()
+			m.runScript(resumeModelView)
+			ExpectEqual(t, "the warnings of the last output", strings.Join(m.job.WriteLiveOutput(true).Warnings, "; "), "")
+			ExpectTree(t, filepath.Join(base, m.directory), describeTree(m.plain))
 		})
 	}
 }

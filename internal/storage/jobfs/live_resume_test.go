@@ -253,3 +253,26 @@ func TestResumeInARenamedDirectoryFailsByNameUntilItIsRenamedBack(t *testing.T) 
 		}
 	}
 }
+
+func TestResumeHidesItsOutputInADirectoryThatTheCheckpointHasRemoved(t *testing.T) {
+	base := CreateFiles(t.TempDir(), map[string]string{"run/deep/old": "old"})
+	j := StartLiveJob(t, base)
+	j.runAndWriteOutput(t, "rm -r run", false)
+	resume := j.saveResumePoint()
+	j.runAndWriteOutput(t, "mkdir -p run/deep; touch run/flag run/deep/flag", false)
+	resume()
+	ExpectEqual(t, "the resumed job's view", j.Mount(0, 0).RunScript(t, "ls; mkdir run run/deep; find run"), "run run/deep")
+}
+
+func TestResumedJobReplacesItsOutputInADirectoryThatTheHostHasRenamed(t *testing.T) {
+	base := t.TempDir()
+	RunOnHost(base, "mkdir active")
+	j := StartLiveJob(t, base)
+	j.runAndWriteOutput(t, "echo started >active/status", false)
+	resume := j.saveResumePoint()
+	j.runAndWriteOutput(t, "echo undone | tee active/status active/result active/obsolete", false)
+	RunOnHost(base, "mv active done; echo user >done/notes")
+	resume()
+	j.runAndWriteOutput(t, `test "$(ls . done | xargs)" = ".: done done: notes status"; echo new >done/result`, true)
+	ExpectTree(t, base, map[string]string{"done": "directory 755", "done/status": `644 "started\n"`, "done/result": `644 "new\n"`, "done/notes": `644 "user\n"`})
+}

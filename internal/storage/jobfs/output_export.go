@@ -36,7 +36,7 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	addedContents, warnings := additions.addToTree(current)
 	finder := FindChanges(current, manifest, ChangeOptions{RestoredInputs: restoredInputs, IsOmitted: current.IsCurrentFollower})
 	finder.Changes.Warnings = append(finder.Changes.Warnings, warnings...)
-	finder.Changes.Superseded = current.listSupersededVersions()
+	finder.Changes.Superseded, finder.Changes.DirectoryMoves = current.listSupersededVersions(), current.directoryMoves
 	if additions.Publication != nil {
 		additions.Publication.selectEntries(current, finder)
 	} else {
@@ -93,7 +93,9 @@ func FindChanges(current *Tree, manifest *jobfspb.InputManifest, options ChangeO
 		isRestored: map[string]bool{}, linkedInputs: map[*Inode]*jobfspb.Entry{}, options: options,
 	}
 	for _, name := range options.RestoredInputs {
-		f.isRestored[string(name)] = true
+		for _, jobPath := range dirformat.ListLaterPaths(current.directoryMoves, string(name)) {
+			f.isRestored[jobPath] = true
+		}
 	}
 	for _, input := range manifest.Entries {
 		f.removedInputs[string(input.Path)] = input

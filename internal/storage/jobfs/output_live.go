@@ -76,7 +76,14 @@ func (t *Tree) sumSupersededTails() map[string]uint64 {
 
 // listSupersededVersions returns transfer.Listing.Superseded.
 func (t *Tree) listSupersededVersions() []*jobfspb.Entry {
-	return slices.DeleteFunc(slices.Clone(t.baseInputs), func(input *jobfspb.Entry) bool { return !input.IsSuperseded || input.ModificationTime == 0 })
+	versions := slices.DeleteFunc(slices.Clone(t.baseInputs), func(input *jobfspb.Entry) bool { return !input.IsSuperseded || input.ModificationTime == 0 })
+	// A directory that the job found with someone else's files, and has emptied, may be one that its own transfer has created.
+	for _, node := range t.Inodes[dirformat.RootInode].appendDirectories(nil)[1:] {
+		if entry := node.Links[0]; entry.isInputOfBase() && hidesOwnDirectories(entry.Parent.Children.Whiteouts[entry.Name]) {
+			versions = append(versions, &jobfspb.Entry{Path: []byte(entry.getJobPath()), Mode: node.Mode})
+		}
+	}
+	return versions
 }
 
 // findPrivatePaths returns a function that selects the job paths that jobfspb.Entry.HasPrivateDotFiles keeps out of the output.

@@ -85,6 +85,8 @@ type Server struct {
 	nextEvictionBytes int
 	// isPrivatePath is the result of findPrivatePaths, if the job has a live base.
 	isPrivatePath func(jobPath string) bool
+	// isOwnInputID reports whether a transfer with that ID may be one of this job or of an ancestor, if the job has a live base.
+	isOwnInputID func(inputID string) bool
 	// uploadedBaseInputs has the entries of the manifest that are in directories with a base.
 	uploadedBaseInputs []*jobfspb.Entry
 }

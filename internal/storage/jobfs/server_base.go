@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 )
@@ -42,7 +43,9 @@ type baseResult struct {
 	// status is that of the inode itself. It and those of entries are nil if the base has none.
 	status  *livebase.Status
 	entries map[string]*livebase.Status
-	err     error
+	// disprovedWhiteouts has, by name, the whiteouts that do not apply, because isArrivedDirectory holds.
+	disprovedWhiteouts map[string]*jobfspb.Whiteout
+	err                error
 }
 
 // baseResults belongs to a call.
@@ -93,6 +96,7 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.Base, publication: s.publication.complete}, query.node.Base.getPath(), query.node.Base.file
 	c.base.byQuery[query] = result
 	c.base.pendingCount++
+	whiteouts := query.listDirectoryWhiteouts()
 	go func() {
 		statuses, entries, err := []*livebase.Status{nil}, map[string]*livebase.Status(nil), error(nil)
 		switch reader := s.config.Base; {
@@ -118,9 +122,12 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 				entries = map[string]*livebase.Status{query.name: statuses[1]}
 			}
 		}
+		maps.DeleteFunc(whiteouts, func(name string, whiteout *jobfspb.Whiteout) bool {
+			return !s.isArrivedDirectory(path.Join(truePath, name), entries[name], whiteout)
+		})
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if result.isDone, result.entries, result.err = true, entries, err; err == nil {
+		if result.isDone, result.entries, result.disprovedWhiteouts, result.err = true, entries, whiteouts, err; err == nil {
 			result.status = statuses[0]
 		}
 		s.finishBaseTask(c)
@@ -221,7 +228,7 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 	for _, name := range slices.Sorted(maps.Keys(result.entries)) {
 		switch entry, status := directory.Children.ByName[name], result.entries[name]; {
 		case status == nil || isRootsDirectory(directory, name):
-		case entry == nil && !directory.isWhitedOut(name, status):
+		case entry == nil && (!directory.isWhitedOut(name, status) || result.disprovedWhiteouts[name] == directory.Children.Whiteouts[name]):
 			if !s.tree.hasCapacity() {
 				return wire.GuestError(unix.ENOSPC)
 			}

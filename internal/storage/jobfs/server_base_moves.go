@@ -5,7 +5,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -91,7 +90,7 @@ func (s *Server) followHostRename(c *call, node *Inode, result *baseResult) erro
 		base.reference, node.record = &jobfspb.BaseReference{Path: base.reference.Path}, nil
 		return nil
 	}
-	if target := parent.Children.ByName[name]; target != nil && !target.isBase || node.contains(parent) {
+	if !node.canMoveTo(parent, name) {
 		return fmt.Errorf("%w: %s was renamed to %s while the job ran, and the job has changed files under both paths", ErrBaseChanged, base.getPath(), path.Join(parent.Base.getPath(), name))
 	}
 	if c.base.pendingCount > 0 {
@@ -105,15 +104,13 @@ func (s *Server) followHostRename(c *call, node *Inode, result *baseResult) erro
 	if err := prepareChange(c, changed...); err != nil {
 		return err
 	}
-	// The marks of these files are for the old path, so a transfer would take them for someone else's.
+	// The move publishes the directory again, which must not bring back the files that a consumer has deleted.
 	for _, entry := range published {
 		s.supersedeEntry(entry)
 	}
-	if target := parent.Children.ByName[name]; target != nil {
-		s.dropBaseLink(target)
-	}
+	oldPath := node.GetJobPath()
 	s.moveDirectory(node, parent, name)
-	s.recordNewName(parent, []byte(name))
+	s.tree.recordDirectoryMove(oldPath, node)
 	s.announceBaseRename(node)
 	if request := c.request; c.node != nil && node.contains(c.node) && (request.GetLookup() != nil || fsclient.ChangesNames(request)) {
 		return wire.GuestError(unix.ESTALE) // The client may have cached the old name.
@@ -160,8 +157,22 @@ func (s *Server) listPublishedEntriesIn(directory *Inode) (entries []*Link) {
 	return entries
 }
 
-// moveDirectory gives node another path as if the job had always found it there. parent has no entry called name.
+// canMoveTo is false if the job has state at name in parent, or parent is in directory n.
+func (n *Inode) canMoveTo(parent *Inode, name string) bool {
+	target := parent.Children.ByName[name]
+	return (target == nil || target.isBase) && !n.contains(parent)
+}
+
+// recordDirectoryMove follows moveDirectory, and lets the next transfer find its earlier output in directory.
+func (t *Tree) recordDirectoryMove(oldJobPath string, directory *Inode) {
+	t.directoryMoves = append(slices.Clip(t.directoryMoves), &jobfspb.DirectoryMove{OldPath: []byte(oldJobPath), NewPath: []byte(directory.GetJobPath())})
+}
+
+// moveDirectory gives node another path as if the job had always found it there.
 func (s *Server) moveDirectory(node, parent *Inode, name string) {
+	if target := parent.Children.ByName[name]; target != nil {
+		s.dropBaseLink(target)
+	}
 	t, previous := s.tree, node.Links[0]
 	oldJobPath, oldTruePath, newTruePath := node.GetJobPath(), node.Base.getPath(), path.Join(parent.Base.getPath(), name)
 	if whiteout := previous.Parent.Children.Whiteouts[previous.Name]; whiteout != nil {
@@ -174,23 +185,14 @@ func (s *Server) moveDirectory(node, parent *Inode, name string) {
 	t.insertLink(&Link{Parent: parent, Child: node, Name: name, cookie: parent.Children.lastCookie, IsInput: previous.IsInput})
 	parent.record = nil
 
-	oldPaths := map[string]bool{}
-	for _, input := range slices.Concat(s.uploadedBaseInputs, t.baseInputs) {
-		if inputPath := string(input.Path); isAtOrBelow(inputPath, oldJobPath) {
-			moved := proto.CloneOf(input)
-			moved.Path, moved.BasePath, oldPaths[inputPath] = []byte(node.GetJobPath()+strings.TrimPrefix(inputPath, oldJobPath)), nil, true
-			t.addBaseInput(moved)
-		}
-	}
-	for _, oldPath := range slices.Sorted(maps.Keys(oldPaths)) {
-		t.addBaseInput(&jobfspb.Entry{Path: []byte(oldPath), IsSuperseded: true})
-	}
+	s.recordNewName(parent, []byte(name))
+	t.moveBaseInputs(s.uploadedBaseInputs, oldJobPath, node.GetJobPath())
+	t.moveUndoneChanges(oldJobPath, node.GetJobPath())
 
 	moveReference := func(reference *jobfspb.BaseReference) *jobfspb.BaseReference {
 		moved := proto.CloneOf(reference)
-		if isAtOrBelow(string(moved.Path), oldTruePath) {
-			moved.Path = []byte(newTruePath + strings.TrimPrefix(string(moved.Path), oldTruePath))
-		}
+		truePath, _ := dirformat.ReplacePathPrefix(string(moved.Path), oldTruePath, newTruePath)
+		moved.Path = []byte(truePath)
 		return moved
 	}
 	for _, directory := range node.appendDirectories(nil) {
@@ -202,5 +204,31 @@ func (s *Server) moveDirectory(node, parent *Inode, name string) {
 				file.Base.reference, file.record = moveReference(file.Base.reference), nil
 			}
 		}
+	}
+}
+
+// moveBaseInputs moves the inputs at and below oldTop, including those of uploads, which cannot be deleted.
+func (t *Tree) moveBaseInputs(uploads []*jobfspb.Entry, oldTop, newTop string) {
+	var movedInputs []*jobfspb.Entry
+	oldPaths := map[string]bool{}
+	for _, input := range slices.Concat(uploads, t.baseInputs) {
+		if newPath, isBelow := dirformat.ReplacePathPrefix(string(input.Path), oldTop, newTop); isBelow {
+			moved := proto.CloneOf(input)
+			moved.Path, moved.BasePath, oldPaths[string(input.Path)] = []byte(newPath), nil, true
+			movedInputs = append(movedInputs, moved)
+		}
+	}
+	// If the directory returns, its superseded tails must not count twice.
+	t.baseInputs = slices.DeleteFunc(slices.Clone(t.baseInputs), func(input *jobfspb.Entry) bool {
+		if oldPaths[string(input.Path)] {
+			t.metadataBytes -= dirformat.LinkCostBytes + len(input.Path)
+		}
+		return oldPaths[string(input.Path)]
+	})
+	for _, input := range movedInputs {
+		t.addBaseInput(input)
+	}
+	for _, oldPath := range slices.Sorted(maps.Keys(oldPaths)) {
+		t.addBaseInput(&jobfspb.Entry{Path: []byte(oldPath), IsSuperseded: true})
 	}
 }

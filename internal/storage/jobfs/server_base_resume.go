@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -39,6 +40,9 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 		}
 	}
 	s.isPrivatePath, s.uploadedBaseInputs = findPrivatePaths(manifest.Entries), listEntriesInBases(manifest.Entries)
+	// The manifest has only hashes of the ancestors' IDs.
+	ownID, hasAncestors := manifest.Id, len(manifest.Ancestors) > 0
+	s.isOwnInputID = func(inputID string) bool { return inputID == ownID || hasAncestors }
 	if top := s.tree.Inodes[dirformat.RootInode].Base; top != nil {
 		if err := s.config.Base.HoldDirectory(ctx, top.getPath()); err != nil {
 			return fmt.Errorf("open the working directory %s: %w", top.getPath(), err)
@@ -67,7 +71,12 @@ func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, input
 	if err != nil {
 		return err
 	}
+	moves, err := s.replayHostRenames(ctx, later)
+	if err != nil {
+		return err
+	}
 	s.tree.setUndoneChanges(s.tree.listUndoneChanges(later))
+	s.reverseReplayedMoves(ctx, moves)
 	importTimes := map[string]int64{}
 	for _, input := range s.tree.baseInputs {
 		importTimes[string(input.Path)] = input.FirstChangeTime
@@ -75,9 +84,14 @@ func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, input
 	if err := s.checkRestoredDirectories(ctx, importTimes); err != nil {
 		return err
 	}
+	// The job may create a directory that the checkpoint has removed.
+	byRemovedDirectory := map[string][]*jobfspb.Whiteout{}
 	for _, change := range s.tree.undoneChanges {
 		jobPath := string(change.Path)
 		parent, name := s.tree.FindDirectory(path.Dir(jobPath)), path.Base(jobPath)
+		if parent == nil && change.Outputs != nil {
+			byRemovedDirectory[path.Dir(jobPath)] = append(byRemovedDirectory[path.Dir(jobPath)], change.Outputs)
+		}
 		if parent == nil || parent.Base == nil {
 			continue
 		}
@@ -96,6 +110,7 @@ func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, input
 			s.dropBaseLink(existing) // The next lookup finds it again, unless it is an output.
 		}
 	}
+	s.tree.addNestedWhiteouts(byRemovedDirectory)
 	return nil
 }
 
@@ -127,15 +142,11 @@ func (s *Server) checkRestoredDirectories(ctx context.Context, importTimes map[s
 
 // findNewPath returns the path below tops to which the host has renamed directory, or an empty string. Errors are left to the restoration of its files.
 func (s *Server) findNewPath(ctx context.Context, directory *Inode, tops []string) string {
-	isAt := func(truePath string) bool {
-		statuses, err := s.config.Base.Stat(ctx, truePath)
-		return err == nil && directory.isSameDirectory(statuses[0])
-	}
-	if isAt(directory.Base.getPath()) {
+	if s.isDirectoryAt(ctx, directory, directory.Base.getPath()) {
 		return ""
 	}
 	search := livebase.Search{TruePath: directory.Base.getPath(), Inode: directory.Base.reference.Inode, LinkCount: 1, IsDirectory: true}
-	if truePaths, _ := s.config.Base.FindPaths(ctx, search, tops); len(truePaths) > 0 && isAt(truePaths[0]) {
+	if truePaths, _ := s.config.Base.FindPaths(ctx, search, tops); len(truePaths) > 0 && s.isDirectoryAt(ctx, directory, truePaths[0]) {
 		return truePaths[0]
 	}
 	return ""
@@ -146,8 +157,14 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *Inode, change *jo
 	input, name := change.Input, path.Base(string(change.Path))
 	truePath := path.Join(parent.Base.getPath(), name)
 	var file livebase.File
-	if !dirformat.IsDirectory(input.Mode) {
-		statuses, err := s.config.Base.Stat(ctx, truePath)
+	original := describeInputStatus(input)
+	statuses, err := s.config.Base.Stat(ctx, truePath)
+	if dirformat.IsDirectory(input.Mode) {
+		// The host may rename it before the job's first lookup.
+		if err == nil && statuses[0] != nil && dirformat.IsDirectory(statuses[0].Mode) {
+			original.Inode, original.BirthTime = statuses[0].Inode, statuses[0].BirthTime
+		}
+	} else {
 		if err != nil {
 			return err
 		}
@@ -156,14 +173,17 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *Inode, change *jo
 			return nil
 		}
 		if dirformat.IsRegular(input.Mode) && input.Mode&dirformat.ModeUnreadable == 0 {
-			originalName := dirformat.GetOriginalName(inputID, string(change.Path), input.Size, input.ModificationTime)
-			if file, err = s.openOriginal(ctx, truePath, originalName, change); err != nil {
+			var originalNames []string
+			for _, jobPath := range dirformat.ListFormerPaths(s.tree.directoryMoves, string(change.Path)) {
+				originalNames = append(originalNames, dirformat.GetOriginalName(inputID, jobPath, input.Size, input.ModificationTime))
+			}
+			if file, err = s.openOriginal(ctx, truePath, originalNames, change); err != nil {
 				return err
 			}
 			if file.File != nil {
 				defer file.Close()
 			} else if current != nil || change.IsRemoved {
-				return fmt.Errorf("%w: the job's earlier run has replaced or removed the file, and its previous version %s is missing", ErrBaseChanged, originalName)
+				return fmt.Errorf("%w: the job's earlier run has replaced or removed the file, and its previous version %s is missing", ErrBaseChanged, strings.Join(originalNames, " or "))
 			}
 		}
 		// With an original, the path may be absent only because a transfer is replacing it.
@@ -171,7 +191,6 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *Inode, change *jo
 			return nil
 		}
 	}
-	original := &livebase.Status{Mode: input.Mode, GroupID: input.GetGroupId(), Size: input.Size, ModificationTime: input.ModificationTime, ChangeTime: input.ModificationTime, SymlinkTarget: input.SymlinkTarget}
 	existing := parent.Children.ByName[name]
 	linked := s.tree.baseHardLinks[input.HardLinkKey]
 	if existing != nil && (linked != nil && linked != existing.Child || (existing.Child.Mode^input.Mode)&unix.S_IFMT != 0 || !bytes.Equal(existing.Child.symlinkTarget, input.SymlinkTarget)) {
@@ -209,6 +228,11 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *Inode, change *jo
 	return nil
 }
 
+// describeInputStatus returns a status without an identity.
+func describeInputStatus(input *jobfspb.Entry) *livebase.Status {
+	return &livebase.Status{Mode: input.Mode, GroupID: input.GetGroupId(), Size: input.Size, ModificationTime: input.ModificationTime, ChangeTime: input.ModificationTime, SymlinkTarget: input.SymlinkTarget}
+}
+
 func hasVersion(status *livebase.Status, version *jobfspb.Entry) bool {
 	return status != nil && ComputeVersionFingerprint(describeBaseStatus(status)) == ComputeVersionFingerprint(version)
 }
@@ -220,14 +244,16 @@ func hasInputContents(status *livebase.Status, change *jobfspb.UndoneChange) boo
 		(change.IsAppended && status.Size >= input.Size || status.Size == input.Size && slices.Contains(change.UpdatedTimes, status.ModificationTime))
 }
 
-// openOriginal opens a file that begins with the input of change, or none. That is the hard link originalName if a transfer has created it,
+// openOriginal opens a file that begins with the input of change, or none. That is a hard link in originalNames if a transfer has created it,
 // because an output can have the size and time of the input. A transfer may be running, so the link is looked up after truePath is opened.
-func (s *Server) openOriginal(ctx context.Context, truePath, originalName string, change *jobfspb.UndoneChange) (livebase.File, error) {
+func (s *Server) openOriginal(ctx context.Context, truePath string, originalNames []string, change *jobfspb.UndoneChange) (livebase.File, error) {
 	current, currentErr := s.config.Base.Open(ctx, truePath)
 	original, err := livebase.File{}, error(unix.ENOENT)
 	for directory := truePath; errors.Is(err, unix.ENOENT) && directory != "/"; {
 		directory = path.Dir(directory)
-		original, err = s.config.Base.Open(ctx, path.Join(directory, originalName))
+		for index := 0; errors.Is(err, unix.ENOENT) && index < len(originalNames); index++ {
+			original, err = s.config.Base.Open(ctx, path.Join(directory, originalNames[index]))
+		}
 	}
 	if currentErr == nil {
 		if errors.Is(err, unix.ENOENT) && hasInputContents(current.Status, change) {

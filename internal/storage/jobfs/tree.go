@@ -97,8 +97,9 @@ type Tree struct {
 	baseInputs  []*jobfspb.Entry
 	// inputMountPoint is jobfspb.Tree.InputMountPoint.
 	inputMountPoint uint64
-	// undoneChanges is immutable.
-	undoneChanges []*jobfspb.UndoneChange
+	// undoneChanges and directoryMoves are immutable.
+	undoneChanges  []*jobfspb.UndoneChange
+	directoryMoves []*jobfspb.DirectoryMove
 	// hasBaseLocks is jobfspb.Tree.HasBaseLocks.
 	hasBaseLocks bool
 	// baseHardLinks is indexed by jobfspb.LiveState.HardLinkKey.

@@ -123,16 +123,13 @@ func (n *Inode) isBaseOnly() bool {
 }
 
 // attachBase follows the creation or renaming of entry. A directory then shows what others put at its path in the base of its parent.
-// It inherits the whiteouts of the earlier directories at that path, whose entries the host may still have.
 func (t *Tree) attachBase(entry *Link) {
 	parent, node := entry.Parent, entry.Child
 	if parent.Base == nil || node.Children == nil || node.Mode&dirformat.ModeUnreadable != 0 {
 		return
 	}
 	node.Base, node.record = &baseState{reference: &jobfspb.BaseReference{Path: []byte(path.Join(parent.Base.getPath(), entry.Name))}}, nil
-	for _, whiteout := range parent.Children.Whiteouts[entry.Name].GetChildren() {
-		t.AddWhiteout(node, whiteout)
-	}
+	t.inheritWhiteouts(entry)
 	for child := range node.Children.iterateAfter(0) {
 		child.IsInput, child.Child.record = false, nil
 		t.attachBase(child)
@@ -207,9 +204,6 @@ func ComputeVersionFingerprint(version *jobfspb.Entry) uint64 {
 	return xxh3.Hash(fmt.Appendf(nil, "version %o %x %s", version.Mode&unix.S_IFMT, version.BaseIdentity, version.SymlinkTarget))
 }
 
-// anyDirectoryFingerprint hides every directory, because the job cannot know the identity of one that its output creates.
-var anyDirectoryFingerprint = ComputeVersionFingerprint(&jobfspb.Entry{Mode: unix.S_IFDIR})
-
 func computeBaseIdentity(mode uint32, inode uint64, birthTime int64) uint64 {
 	if !dirformat.IsDirectory(mode) || inode == 0 {
 		return 0
@@ -252,7 +246,10 @@ func (t *Tree) importLink(entry *Link, version *jobfspb.Entry) {
 	}
 	t.addBaseInput(input)
 	entry.isBase, entry.IsInput, entry.Child.record = false, true, nil
-	t.AddWhiteout(entry.Parent, &jobfspb.Whiteout{Name: []byte(entry.Name), Fingerprints: []uint64{ComputeVersionFingerprint(input)}})
+	// A restored directory that the base lacks has no identity.
+	if fingerprint := ComputeVersionFingerprint(input); fingerprint != anyDirectoryFingerprint {
+		t.AddWhiteout(entry.Parent, &jobfspb.Whiteout{Name: []byte(entry.Name), Fingerprints: []uint64{fingerprint}})
+	}
 }
 
 func (t *Tree) importDirectory(directory *Inode) {
@@ -283,21 +280,7 @@ func (t *Tree) beginEntryChange(directory *Inode, name string) {
 			t.AddWhiteout(directory, whiteout)
 		}
 		entry.Child.endSharedUse()
-		t.hideBaseDirectory(entry)
 	}
-}
-
-// hideBaseDirectory precedes the removal or renaming of an imported entry, if that is a directory with a base.
-// The host may have replaced it since the import.
-func (t *Tree) hideBaseDirectory(entry *Link) {
-	if node := entry.Child; node.Base == nil || node.Children == nil || node.IsCreatedDirectory() && node.Base.reference.Inode == 0 {
-		return
-	}
-	fingerprints := []uint64{ComputeVersionFingerprint(entry.Child.describeVersion())}
-	if len(entry.Parent.Children.Whiteouts[entry.Name].GetFingerprints()) == 0 && !entry.Child.IsCreatedDirectory() {
-		fingerprints = append(fingerprints, anyDirectoryFingerprint) // It is inherited, and may be written later.
-	}
-	t.AddWhiteout(entry.Parent, &jobfspb.Whiteout{Name: []byte(entry.Name), Fingerprints: fingerprints})
 }
 
 // beginAppends precedes a write with O_APPEND. It matters only if that is the first change of a file from a live base.
@@ -357,6 +340,9 @@ func (t *Tree) addBaseLinkTo(node, directory *Inode, name string, status *liveba
 		t.importLink(entry, describeBaseStatus(status))
 	} else {
 		t.applyStatus(node, path.Join(directory.Base.getPath(), name), status)
+	}
+	if node.Children != nil {
+		t.inheritWhiteouts(entry)
 	}
 	return entry
 }

@@ -28,6 +28,27 @@ func (t *Tree) setUndoneChanges(changes []*jobfspb.UndoneChange) {
 	t.undoneChanges = changes
 }
 
+// moveUndoneChanges follows the host's rename of the directory at oldTop. The moved changes replace those at their new paths.
+func (t *Tree) moveUndoneChanges(oldTop, newTop string) {
+	changes, movedChanges := undoneChanges{}, undoneChanges{}
+	for _, change := range t.undoneChanges {
+		newPath, isBelow := dirformat.ReplacePathPrefix(string(change.Path), oldTop, newTop)
+		if !isBelow {
+			changes[newPath] = change
+			continue
+		}
+		moved := proto.CloneOf(change)
+		if moved.Path, movedChanges[newPath] = []byte(newPath), moved; moved.Input != nil {
+			moved.Input.Path = moved.Path
+		}
+		if moved.Outputs != nil {
+			moved.Outputs.Name = []byte(path.Base(newPath))
+		}
+	}
+	maps.Copy(changes, movedChanges)
+	t.setUndoneChanges(changes.sortByPath())
+}
+
 // undoneChanges is indexed by job path.
 type undoneChanges map[string]*jobfspb.UndoneChange
 
@@ -45,7 +66,11 @@ func (t *Tree) listUndoneChanges(later *Tree) []*jobfspb.UndoneChange {
 		changes.addInput(input, later.FindLink(jobPath))
 	}
 	changes.addOutputs(".", t.Inodes[dirformat.RootInode], later.Inodes[dirformat.RootInode])
-	return slices.SortedFunc(maps.Values(changes), func(first, second *jobfspb.UndoneChange) int { return bytes.Compare(first.Path, second.Path) })
+	return changes.sortByPath()
+}
+
+func (c undoneChanges) sortByPath() []*jobfspb.UndoneChange {
+	return slices.SortedFunc(maps.Values(c), func(first, second *jobfspb.UndoneChange) int { return bytes.Compare(first.Path, second.Path) })
 }
 
 func (c undoneChanges) getOrCreate(jobPath string) *jobfspb.UndoneChange {
@@ -65,7 +90,7 @@ func (c undoneChanges) addInput(input *jobfspb.Entry, entry *Link) {
 	case dirformat.IsDirectory(input.Mode):
 		if entry == nil || !entry.isAtInputPath() {
 			// The directory that this or the next output creates there has another identity.
-			change.Outputs = JoinWhiteouts(change.Outputs, &jobfspb.Whiteout{Name: []byte(path.Base(string(input.Path))), Fingerprints: []uint64{anyDirectoryFingerprint}})
+			change.Outputs = JoinWhiteouts(change.Outputs, &jobfspb.Whiteout{Name: []byte(path.Base(string(input.Path))), Fingerprints: []uint64{outputDirectoryFingerprint}})
 		}
 	case entry == nil || entry.isBase || entry.Child.Children != nil:
 		change.IsRemoved = true
@@ -115,7 +140,7 @@ func (c undoneChanges) addOutputs(jobPath string, current, later *Inode) {
 			for name, change := range below {
 				whiteouts[name] = change.Outputs
 			}
-			addWhiteout(name, &jobfspb.Whiteout{Fingerprints: []uint64{anyDirectoryFingerprint}, Children: sortWhiteouts(whiteouts)})
+			addWhiteout(name, &jobfspb.Whiteout{Fingerprints: []uint64{outputDirectoryFingerprint}, Children: sortWhiteouts(whiteouts)})
 		}
 	}
 	for name, whiteout := range later.Children.Whiteouts {

@@ -3,12 +3,26 @@ package jobfs
 import (
 	"cmp"
 	"maps"
+	"path"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+)
+
+// These fingerprints match directories whose identity the job cannot know.
+var (
+	// anyDirectoryFingerprint is that of an uploaded directory.
+	anyDirectoryFingerprint = ComputeVersionFingerprint(&jobfspb.Entry{Mode: unix.S_IFDIR})
+	// removedDirectoryFingerprint stands for a directory that the job removed before a transfer had created it.
+	removedDirectoryFingerprint = xxh3.HashString("removed directory")
+	// outputDirectoryFingerprint stands for a directory of a rolled-back output, or of a predecessor's output.
+	outputDirectoryFingerprint = xxh3.HashString("output directory")
 )
 
 // AddWhiteout extends the whiteout that directory has for the same name.
@@ -20,6 +34,29 @@ func (t *Tree) AddWhiteout(directory *Inode, added *jobfspb.Whiteout) {
 	joined := JoinWhiteouts(children.Whiteouts[name], added)
 	t.metadataBytes += computeWhiteoutCost(joined) - computeWhiteoutCost(children.Whiteouts[name])
 	children.Whiteouts[name], directory.record = joined, nil
+}
+
+// addNestedWhiteouts takes whiteouts by the job path of a directory that the tree lacks, and nests them in the whiteouts of the nearest ancestors.
+func (t *Tree) addNestedWhiteouts(byDirectory map[string][]*jobfspb.Whiteout) {
+	for len(byDirectory) > 0 {
+		byParent := map[string][]*jobfspb.Whiteout{}
+		for jobPath, children := range byDirectory {
+			whiteout := &jobfspb.Whiteout{Name: []byte(path.Base(jobPath)), Children: joinWhiteoutLists(children, nil)}
+			if parent := t.FindDirectory(path.Dir(jobPath)); parent == nil {
+				byParent[path.Dir(jobPath)] = append(byParent[path.Dir(jobPath)], whiteout)
+			} else if parent.Base != nil {
+				t.AddWhiteout(parent, whiteout)
+			}
+		}
+		byDirectory = byParent
+	}
+}
+
+// inheritWhiteouts gives the directory of entry the whiteouts of the earlier directories at its path, whose entries the host may still have.
+func (t *Tree) inheritWhiteouts(entry *Link) {
+	for _, whiteout := range entry.Parent.Children.Whiteouts[entry.Name].GetChildren() {
+		t.AddWhiteout(entry.Child, whiteout)
+	}
 }
 
 func (t *Tree) removeWhiteout(directory *Inode, name string) {
@@ -75,7 +112,20 @@ func sortWhiteouts(byName map[string]*jobfspb.Whiteout) (sorted []*jobfspb.White
 
 // isWhitedOut reports whether the job must not see status at name in directory n.
 func (n *Inode) isWhitedOut(name string, status *livebase.Status) bool {
-	whiteout := n.Children.Whiteouts[name]
+	return isHiddenBy(n.Children.Whiteouts[name], status)
+}
+
+// isHiddenBy also holds for a directory of which only isArrivedDirectory can tell that it is someone else's. whiteout may be nil.
+func isHiddenBy(whiteout *jobfspb.Whiteout, status *livebase.Status) bool {
+	return hidesVersion(whiteout, status) || dirformat.IsDirectory(status.Mode) && hidesOwnDirectories(whiteout)
+}
+
+func hidesOwnDirectories(whiteout *jobfspb.Whiteout) bool {
+	return slices.Contains(whiteout.GetFingerprints(), removedDirectoryFingerprint) || slices.Contains(whiteout.GetFingerprints(), outputDirectoryFingerprint)
+}
+
+// hidesVersion reports whether whiteout, which may be nil, hides status whoever has written it.
+func hidesVersion(whiteout *jobfspb.Whiteout, status *livebase.Status) bool {
 	if whiteout == nil {
 		return false
 	}
@@ -104,14 +154,26 @@ func (l *Link) buildWhiteout() *jobfspb.Whiteout {
 				children = append(children, child)
 			}
 		}
-		// An output writes into the directory that the base already has, so a later one is someone else's.
-		if whiteout.Children = joinWhiteoutLists(sortWhiteouts(node.Children.Whiteouts), children); node.IsCreatedDirectory() && node.Base.getReference().GetInode() != 0 {
-			whiteout.Fingerprints = []uint64{ComputeVersionFingerprint(node.describeVersion())}
-		} else if node.live.GetSavedTimes() != nil {
-			whiteout.Fingerprints = []uint64{anyDirectoryFingerprint}
-		}
+		whiteout.Fingerprints, whiteout.Children = l.listDirectoryFingerprints(), joinWhiteoutLists(sortWhiteouts(node.Children.Whiteouts), children)
 	}
 	return omitEmptyWhiteout(whiteout)
+}
+
+// listDirectoryFingerprints returns what hides the directory of l once the job has removed it. It follows an examination of the base.
+func (l *Link) listDirectoryFingerprints() (fingerprints []uint64) {
+	switch node := l.Child; {
+	case node.Base.getReference().GetInode() != 0:
+		// An output writes into the directory that the base already has, so a later one is someone else's.
+		fingerprints = []uint64{ComputeVersionFingerprint(node.describeVersion())}
+	case node.Base == nil && node.live.GetSavedTimes() != nil:
+		fingerprints = []uint64{anyDirectoryFingerprint}
+	case node.Base != nil && (l.IsInput || node.live.GetSavedTimes() != nil):
+		fingerprints = []uint64{removedDirectoryFingerprint}
+	}
+	if l.Child.Base != nil && l.IsInput && len(l.Parent.Children.Whiteouts[l.Name].GetFingerprints()) == 0 {
+		fingerprints = append(fingerprints, outputDirectoryFingerprint) // It is inherited or restored, and may be written later.
+	}
+	return fingerprints
 }
 
 func omitEmptyWhiteout(whiteout *jobfspb.Whiteout) *jobfspb.Whiteout {

@@ -1209,8 +1209,10 @@ type Tree struct {
 	UndoneChanges []*UndoneChange `protobuf:"bytes,35,rep,name=undone_changes,json=undoneChanges,proto3" json:"undone_changes,omitempty"`
 	// The inode of the input with Entry.is_input_mount_point, or 0.
 	InputMountPoint uint64 `protobuf:"varint,36,opt,name=input_mount_point,json=inputMountPoint,proto3" json:"input_mount_point,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the order in which the job followed them, also in the runs that resumes have rolled back.
+	DirectoryMoves []*DirectoryMove `protobuf:"bytes,37,rep,name=directory_moves,json=directoryMoves,proto3" json:"directory_moves,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
@@ -1306,6 +1308,66 @@ func (x *Tree) GetInputMountPoint() uint64 {
 	return 0
 }
 
+func (x *Tree) GetDirectoryMoves() []*DirectoryMove {
+	if x != nil {
+		return x.DirectoryMoves
+	}
+	return nil
+}
+
+// DirectoryMove is the host's rename of a directory in a live base, by job paths.
+type DirectoryMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OldPath       []byte                 `protobuf:"bytes,1,opt,name=old_path,json=oldPath,proto3" json:"old_path,omitempty"`
+	NewPath       []byte                 `protobuf:"bytes,2,opt,name=new_path,json=newPath,proto3" json:"new_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryMove) Reset() {
+	*x = DirectoryMove{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryMove) ProtoMessage() {}
+
+func (x *DirectoryMove) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryMove.ProtoReflect.Descriptor instead.
+func (*DirectoryMove) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DirectoryMove) GetOldPath() []byte {
+	if x != nil {
+		return x.OldPath
+	}
+	return nil
+}
+
+func (x *DirectoryMove) GetNewPath() []byte {
+	if x != nil {
+		return x.NewPath
+	}
+	return nil
+}
+
 // UndoneChange describes what a path of a live base may hold because of the outputs that resumes have rolled back.
 // Each of those outputs may be written wholly, partly or not at all, and its transfer may still be running.
 type UndoneChange struct {
@@ -1326,7 +1388,7 @@ type UndoneChange struct {
 
 func (x *UndoneChange) Reset() {
 	*x = UndoneChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1400,7 @@ func (x *UndoneChange) String() string {
 func (*UndoneChange) ProtoMessage() {}
 
 func (x *UndoneChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1413,7 @@ func (x *UndoneChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneChange.ProtoReflect.Descriptor instead.
 func (*UndoneChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UndoneChange) GetPath() []byte {
@@ -1472,7 +1534,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1546,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1559,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -1765,7 +1827,7 @@ type InputManifest struct {
 
 func (x *InputManifest) Reset() {
 	*x = InputManifest{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1839,7 @@ func (x *InputManifest) String() string {
 func (*InputManifest) ProtoMessage() {}
 
 func (x *InputManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1852,7 @@ func (x *InputManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputManifest.ProtoReflect.Descriptor instead.
 func (*InputManifest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InputManifest) GetId() string {
@@ -1858,7 +1920,7 @@ type InheritedChange struct {
 
 func (x *InheritedChange) Reset() {
 	*x = InheritedChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1932,7 @@ func (x *InheritedChange) String() string {
 func (*InheritedChange) ProtoMessage() {}
 
 func (x *InheritedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1945,7 @@ func (x *InheritedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChange.ProtoReflect.Descriptor instead.
 func (*InheritedChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{18}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InheritedChange) GetPath() []byte {
@@ -1968,7 +2030,7 @@ type VolumeIndex_Object struct {
 
 func (x *VolumeIndex_Object) Reset() {
 	*x = VolumeIndex_Object{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2042,7 @@ func (x *VolumeIndex_Object) String() string {
 func (*VolumeIndex_Object) ProtoMessage() {}
 
 func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2197,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\x96\x03\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xda\x03\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -2147,7 +2209,11 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"baseInputs\x12$\n" +
 	"\x0ehas_base_locks\x18\x1f \x01(\bR\fhasBaseLocks\x12?\n" +
 	"\x0eundone_changes\x18# \x03(\v2\x18.gang.jobfs.UndoneChangeR\rundoneChanges\x12*\n" +
-	"\x11input_mount_point\x18$ \x01(\x04R\x0finputMountPoint\"\xe0\x01\n" +
+	"\x11input_mount_point\x18$ \x01(\x04R\x0finputMountPoint\x12B\n" +
+	"\x0fdirectory_moves\x18% \x03(\v2\x19.gang.jobfs.DirectoryMoveR\x0edirectoryMoves\"E\n" +
+	"\rDirectoryMove\x12\x19\n" +
+	"\bold_path\x18\x01 \x01(\fR\aoldPath\x12\x19\n" +
+	"\bnew_path\x18\x02 \x01(\fR\anewPath\"\xe0\x01\n" +
 	"\fUndoneChange\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
 	"\x05input\x18\x02 \x01(\v2\x11.gang.jobfs.EntryR\x05input\x12.\n" +
@@ -2237,7 +2303,7 @@ func file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(Lock_Type)(0),             // 0: gang.jobfs.Lock.Type
 	(*Attributes)(nil),         // 1: gang.jobfs.Attributes
@@ -2255,11 +2321,12 @@ var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(*Lock)(nil),               // 13: gang.jobfs.Lock
 	(*HeldLock)(nil),           // 14: gang.jobfs.HeldLock
 	(*Tree)(nil),               // 15: gang.jobfs.Tree
-	(*UndoneChange)(nil),       // 16: gang.jobfs.UndoneChange
-	(*Entry)(nil),              // 17: gang.jobfs.Entry
-	(*InputManifest)(nil),      // 18: gang.jobfs.InputManifest
-	(*InheritedChange)(nil),    // 19: gang.jobfs.InheritedChange
-	(*VolumeIndex_Object)(nil), // 20: gang.jobfs.VolumeIndex.Object
+	(*DirectoryMove)(nil),      // 16: gang.jobfs.DirectoryMove
+	(*UndoneChange)(nil),       // 17: gang.jobfs.UndoneChange
+	(*Entry)(nil),              // 18: gang.jobfs.Entry
+	(*InputManifest)(nil),      // 19: gang.jobfs.InputManifest
+	(*InheritedChange)(nil),    // 20: gang.jobfs.InheritedChange
+	(*VolumeIndex_Object)(nil), // 21: gang.jobfs.VolumeIndex.Object
 }
 var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Attributes.base:type_name -> gang.jobfs.BaseReference
@@ -2274,28 +2341,29 @@ var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	10, // 9: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
 	7,  // 10: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
 	5,  // 11: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
-	20, // 12: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	21, // 12: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
 	0,  // 13: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
 	13, // 14: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
 	9,  // 15: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
 	14, // 16: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	17, // 17: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
-	16, // 18: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
-	17, // 19: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
-	3,  // 20: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
-	17, // 21: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	17, // 22: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	6,  // 23: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
-	17, // 24: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	17, // 25: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	19, // 26: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	3,  // 27: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
-	11, // 28: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 17: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
+	17, // 18: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
+	16, // 19: gang.jobfs.Tree.directory_moves:type_name -> gang.jobfs.DirectoryMove
+	18, // 20: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
+	3,  // 21: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
+	18, // 22: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	18, // 23: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	6,  // 24: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	18, // 25: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	18, // 26: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	20, // 27: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	3,  // 28: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	11, // 29: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
@@ -2305,15 +2373,15 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 	}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,7 @@ type Record struct {
 	//	*Record_NewerVersion
 	//	*Record_Note
 	//	*Record_Superseded
+	//	*Record_DirectoryMove
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// With end_of_file, in an input stream: Entry.content_digest.
 	ContentDigest []byte `protobuf:"bytes,10,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
@@ -192,6 +193,15 @@ func (x *Record) GetSuperseded() *Entry {
 	return nil
 }
 
+func (x *Record) GetDirectoryMove() *DirectoryMove {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_DirectoryMove); ok {
+			return x.DirectoryMove
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetContentDigest() []byte {
 	if x != nil {
 		return x.ContentDigest
@@ -254,7 +264,13 @@ type Record_Note struct {
 
 type Record_Superseded struct {
 	// The job path and modification time of an earlier output that the job no longer lists, and that must not be removed.
+	// With the mode of a directory, it is one that the job still has.
 	Superseded *Entry `protobuf:"bytes,50,opt,name=superseded,proto3,oneof"`
+}
+
+type Record_DirectoryMove struct {
+	// An element of Tree.directory_moves.
+	DirectoryMove *DirectoryMove `protobuf:"bytes,51,opt,name=directory_move,json=directoryMove,proto3,oneof"`
 }
 
 func (*Record_Header_) isRecord_Kind() {}
@@ -281,10 +297,14 @@ func (*Record_Note) isRecord_Kind() {}
 
 func (*Record_Superseded) isRecord_Kind() {}
 
+func (*Record_DirectoryMove) isRecord_Kind() {}
+
 // OutputRecord is what an output directory stores of the transfers of a job that may continue, so that a
 // later transfer can undo them. It is written before the changes that it describes.
 type OutputRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of the job's directory moves the marks and this record have followed.
+	FollowedMoveCount uint32 `protobuf:"varint,51,opt,name=followed_move_count,json=followedMoveCount,proto3" json:"followed_move_count,omitempty"`
 	// The inputs that were overwritten or removed, with the source_symlink_target that was found there.
 	DisplacedInputs []*Entry `protobuf:"bytes,1,rep,name=displaced_inputs,json=displacedInputs,proto3" json:"displaced_inputs,omitempty"`
 	// The marks that cannot be extended attributes.
@@ -332,6 +352,13 @@ func (x *OutputRecord) ProtoReflect() protoreflect.Message {
 // Deprecated: Use OutputRecord.ProtoReflect.Descriptor instead.
 func (*OutputRecord) Descriptor() ([]byte, []int) {
 	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OutputRecord) GetFollowedMoveCount() uint32 {
+	if x != nil {
+		return x.FollowedMoveCount
+	}
+	return 0
 }
 
 func (x *OutputRecord) GetDisplacedInputs() []*Entry {
@@ -606,7 +633,7 @@ var File_internal_storage_jobfs_jobfspb_transfer_proto protoreflect.FileDescript
 const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"-internal/storage/jobfs/jobfspb/transfer.proto\x12\n" +
-	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xc0\a\n" +
+	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\x84\b\n" +
 	"\x06Record\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.gang.jobfs.Record.HeaderH\x00R\x06header\x12)\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.gang.jobfs.EntryH\x00R\x05entry\x12-\n" +
@@ -622,7 +649,8 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\x04note\x18\x1e \x01(\tH\x00R\x04note\x123\n" +
 	"\n" +
 	"superseded\x182 \x01(\v2\x11.gang.jobfs.EntryH\x00R\n" +
-	"superseded\x12%\n" +
+	"superseded\x12B\n" +
+	"\x0edirectory_move\x183 \x01(\v2\x19.gang.jobfs.DirectoryMoveH\x00R\rdirectoryMove\x12%\n" +
 	"\x0econtent_digest\x18\n" +
 	" \x01(\fR\rcontentDigest\x1a\xec\x01\n" +
 	"\x06Header\x12%\n" +
@@ -642,8 +670,9 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\x11modification_time\x18\x03 \x01(\x03R\x10modificationTime\x12\x1e\n" +
 	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
 	"\t_group_idB\x06\n" +
-	"\x04kind\"\xe4\x03\n" +
-	"\fOutputRecord\x12<\n" +
+	"\x04kind\"\x94\x04\n" +
+	"\fOutputRecord\x12.\n" +
+	"\x13followed_move_count\x183 \x01(\rR\x11followedMoveCount\x12<\n" +
 	"\x10displaced_inputs\x18\x01 \x03(\v2\x11.gang.jobfs.EntryR\x0fdisplacedInputs\x123\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\x05marks\x123\n" +
 	"\aupdates\x18\x03 \x03(\v2\x19.gang.jobfs.Record.UpdateR\aupdates\x128\n" +
@@ -676,6 +705,7 @@ var file_internal_storage_jobfs_jobfspb_transfer_proto_goTypes = []any{
 	(*Record_Update)(nil),     // 3: gang.jobfs.Record.Update
 	(*OutputRecord_Mark)(nil), // 4: gang.jobfs.OutputRecord.Mark
 	(*Entry)(nil),             // 5: gang.jobfs.Entry
+	(*DirectoryMove)(nil),     // 6: gang.jobfs.DirectoryMove
 }
 var file_internal_storage_jobfs_jobfspb_transfer_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Record.header:type_name -> gang.jobfs.Record.Header
@@ -684,18 +714,19 @@ var file_internal_storage_jobfs_jobfspb_transfer_proto_depIdxs = []int32{
 	3,  // 3: gang.jobfs.Record.update:type_name -> gang.jobfs.Record.Update
 	5,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
 	5,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
-	5,  // 6: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
-	4,  // 7: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
-	3,  // 8: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
-	5,  // 9: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
-	4,  // 10: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
-	5,  // 11: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
-	5,  // 12: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
+	5,  // 7: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
+	4,  // 8: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
+	3,  // 9: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
+	5,  // 10: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
+	4,  // 11: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
+	5,  // 12: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
+	5,  // 13: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_transfer_proto_init() }
@@ -717,6 +748,7 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_init() {
 		(*Record_NewerVersion)(nil),
 		(*Record_Note)(nil),
 		(*Record_Superseded)(nil),
+		(*Record_DirectoryMove)(nil),
 	}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3].OneofWrappers = []any{}

@@ -116,6 +116,10 @@ func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options App
 		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, isLinkTarget: map[string]bool{}, inputLinks: map[string]origin{}, attachedRoots: map[string]bool{},
 		finalModes: map[string]fs.FileMode{}, finalTimes: map[string]int64{}, unsyncedPaths: map[string]bool{}, stagedPaths: map[string]string{}, buffer: make([]byte, digestBufferBytes),
 	}
+	a.supersededVersions = map[string][]*jobfspb.Entry{}
+	for _, version := range changes.Superseded {
+		a.supersededVersions[string(version.GetPath())] = append(a.supersededVersions[string(version.GetPath())], version)
+	}
 	a.syncs.SetLimit(1)
 	if a.record, err = l.loadRecord(); err == nil {
 		err = a.finishTransfer(a.applyStream())
@@ -137,6 +141,8 @@ type applier struct {
 	root    *outputRoot
 	changes *Listing
 	summary Summary
+	// supersededVersions has Listing.Superseded by job path.
+	supersededVersions map[string][]*jobfspb.Entry
 	// warningCount includes the warnings that summary omits.
 	warningCount int
 	// attachedRoots has the true paths of the roots that are written there.
@@ -208,6 +214,9 @@ func (a *applier) applyStream() error {
 	}
 	if a.planInputMove(); a.inputMove.isDone {
 		return a.discardStream()
+	}
+	if err := a.followDirectoryMoves(); err != nil {
+		return err
 	}
 	a.mergeLaterChanges()
 	a.dropProtectedRemovals()
@@ -370,7 +379,7 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 		delete(a.isWritten, localPath)
 		return a.writeEntry(entry)
 	case existing == nil:
-		if err := a.root.Mkdir(localPath, ownerPermissions); errors.Is(err, fs.ErrExist) {
+		if err := a.root.createUnmarkedDirectory(localPath); errors.Is(err, fs.ErrExist) {
 			// Another job's transfer has created it meanwhile.
 			delete(a.isWritten, localPath)
 			return a.writeEntry(entry)
@@ -384,6 +393,7 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 			a.appendWarning(fmt.Sprintf("created %q again for the job's files, because someone else has renamed or removed that directory", localPath))
 		}
 		a.setGroup(localPath, entry)
+		a.markPath(localPath, localPath, kind)
 		if err := a.root.Chmod(localPath, a.getDirectoryMode(entry, existing)|ownerPermissions); err != nil {
 			return err
 		}

@@ -16,12 +16,12 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
+// Extended attributes mark what ApplyChanges wrote. A later transfer of
+// the same job uses them to remove files that the job has since deleted or renamed. A mark covers the
+// path, size and modification time, so it does not match a file that the user edited, moved or copied.
+// A mark that cannot be an extended attribute is in the outputRecord.
+
 const (
-	// originAttributePrefix begins the extended attributes that mark what ApplyChanges wrote. A later transfer of
-	// the same job uses them to remove files that the job has since deleted or renamed. A mark covers the
-	// path, size and modification time, so it does not match a file that the user edited, moved or copied.
-	// A mark that cannot be an extended attribute is in the outputRecord.
-	originAttributePrefix = "user.gang.origin."
 	// provisionalAttribute holds the Unix time at which a directory last received the output of any job that could continue.
 	provisionalAttribute = "user.gang.provisional"
 	// maxMarkOverheadBytes exceeds the length of a mark without its input ID.
@@ -32,7 +32,7 @@ const (
 
 // getOriginAttribute returns a different name for each hard link of a file.
 func getOriginAttribute(localPath string) string {
-	return fmt.Sprintf("%s%016x", originAttributePrefix, xxh3.HashString(localPath))
+	return fmt.Sprintf("%s%016x", dirformat.OriginAttributePrefix, xxh3.HashString(localPath))
 }
 
 // origin is the first byte of a mark.
@@ -138,21 +138,26 @@ func isMarkOf(mark *jobfspb.OutputRecord_Mark, info fs.FileInfo) bool {
 }
 
 func (a *applier) readOrigin(localPath string, info fs.FileInfo) origin {
-	for _, mark := range slices.Backward(a.record.marks[localPath]) {
+	return a.readOriginAs(localPath, localPath, info)
+}
+
+// readOriginAs returns the mark that the file at localPath got under the name markedPath.
+func (a *applier) readOriginAs(localPath, markedPath string, info fs.FileInfo) origin {
+	for _, mark := range slices.Backward(a.record.marks[markedPath]) {
 		if isMarkOf(mark, info) {
 			return origin(mark.Origin)
 		}
 	}
-	if kind, version := a.readMark(localPath, info); version == a.formatOrigin(info) {
+	if kind, version := a.readMark(localPath, markedPath, info); version == a.formatOrigin(info) {
 		return kind
 	}
 	return originUnknown
 }
 
 // readMark returns the extended attribute of any job's transfer, with the text of its formatOrigin.
-func (a *applier) readMark(localPath string, info fs.FileInfo) (kind origin, version string) {
+func (a *applier) readMark(localPath, markedPath string, info fs.FileInfo) (kind origin, version string) {
 	if canHaveAttributes(info) {
-		if mark, _ := a.root.getAttribute(localPath, getOriginAttribute(localPath), len(a.changes.InputID)+maxMarkOverheadBytes); len(mark) > 0 {
+		if mark, _ := a.root.getAttribute(localPath, getOriginAttribute(markedPath), len(a.changes.InputID)+maxMarkOverheadBytes); len(mark) > 0 {
 			return origin(mark[0]), string(mark[1:])
 		}
 	}
@@ -178,7 +183,7 @@ func (a *applier) isProtectedOutput(input *jobfspb.Entry, localPath string, info
 	if input.IsInherited || input.FirstChangeTime != 0 || !info.Mode().IsRegular() || !info.ModTime().Before(a.options.KeepsOutputBefore) {
 		return false
 	}
-	kind, version := a.readMark(localPath, info)
+	kind, version := a.readMark(localPath, localPath, info)
 	return !a.root.supportsAttributes(localPath) ||
 		(kind.isOutput() || kind == originDuplicate) && strings.HasSuffix(version, strings.TrimPrefix(a.formatOrigin(info), a.changes.InputID))
 }

@@ -36,6 +36,13 @@ func (a *applier) statWithoutLinks(localPath string) fs.FileInfo {
 	return info
 }
 
+// isSupersededVersion reports whether info is that of an entry of Listing.Superseded, which is no longer the job's output.
+func (a *applier) isSupersededVersion(localPath string, info fs.FileInfo) bool {
+	return slices.ContainsFunc(a.supersededVersions[getJobPath(localPath)], func(version *jobfspb.Entry) bool {
+		return info.IsDir() == dirformat.IsDirectory(version.GetMode()) && (info.IsDir() || hasModificationTime(info, version.GetModificationTime()))
+	})
+}
+
 // planRemovals returns the removals that must precede the writes because a new entry needs the path,
 // and all others. In both, a directory follows its contents.
 func (a *applier) planRemovals() (conflicts, others []removal) {
@@ -49,14 +56,10 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 	for _, input := range a.changes.Removals {
 		isRemoved[string(input.Path)] = true
 	}
-	supersededTimes := map[string][]int64{}
-	for _, entry := range a.changes.Superseded {
-		supersededTimes[string(entry.GetPath())] = append(supersededTimes[string(entry.GetPath())], entry.GetModificationTime())
-	}
 	removals := slices.DeleteFunc(a.findObsoleteRootOutput(modes), func(obsolete removal) bool {
 		// The user has moved a published file away and back.
-		if times := supersededTimes[getJobPath(obsolete.localPath)]; len(times) > 0 {
-			if info := a.statWithoutLinks(obsolete.localPath); info != nil && slices.ContainsFunc(times, func(instant int64) bool { return hasModificationTime(info, instant) }) {
+		if len(a.supersededVersions[getJobPath(obsolete.localPath)]) > 0 {
+			if info := a.statWithoutLinks(obsolete.localPath); info != nil && a.isSupersededVersion(obsolete.localPath, info) {
 				return true
 			}
 		}

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
 // outputRoot confines file operations to the output directory and to the directories that were attached
@@ -143,6 +145,13 @@ func (o *outputRoot) Readlink(localPath string) (string, error) {
 func (o *outputRoot) Mkdir(localPath string, mode fs.FileMode) error {
 	root, name := o.resolve(localPath)
 	return root.Mkdir(name, mode)
+}
+
+// createUnmarkedDirectory is Mkdir with dirformat.UnmarkedDirectoryPermissions, which os.Root refuses.
+func (o *outputRoot) createUnmarkedDirectory(localPath string) error {
+	return o.useParent(localPath, func(directory int, name string) error {
+		return os.NewSyscallError("mkdirat", unix.Mkdirat(directory, name, dirformat.UnmarkedDirectoryPermissions))
+	})
 }
 
 func (o *outputRoot) Chmod(localPath string, mode fs.FileMode) error {

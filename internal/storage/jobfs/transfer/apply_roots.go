@@ -195,6 +195,14 @@ func getJobPath(localPath string) string {
 	return localPath
 }
 
+// getUndivertedPath is the inverse of getJobPath.
+func getUndivertedPath(jobPath string) string {
+	if dirformat.IsOutside(jobPath) {
+		return dirformat.GetTruePath("", jobPath)
+	}
+	return jobPath
+}
+
 func isValidLocalPath(localPath []byte) bool {
 	return isValidPath(localPath) || len(localPath) > 0 && localPath[0] == '/' && isValidPath(localPath[1:])
 }

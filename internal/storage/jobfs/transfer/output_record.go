@@ -26,14 +26,15 @@ const (
 
 // outputRecord is a jobfspb.OutputRecord, indexed by path.
 type outputRecord struct {
-	displacedInputs map[string]*jobfspb.Entry
-	marks           map[string][]*jobfspb.OutputRecord_Mark
-	updates         map[string][]*jobfspb.Record_Update
-	followedLinks   map[string]*jobfspb.Entry
-	writtenRoots    map[string]bool
-	originals       map[string]bool
-	appliedRemovals map[uint64]bool
-	appends         map[string]*jobfspb.OutputRecord_Mark
+	displacedInputs   map[string]*jobfspb.Entry
+	marks             map[string][]*jobfspb.OutputRecord_Mark
+	updates           map[string][]*jobfspb.Record_Update
+	followedLinks     map[string]*jobfspb.Entry
+	writtenRoots      map[string]bool
+	originals         map[string]bool
+	appliedRemovals   map[uint64]bool
+	appends           map[string]*jobfspb.OutputRecord_Mark
+	followedMoveCount int
 	// saved is the encoding of what the directory has.
 	saved []byte
 }
@@ -75,6 +76,7 @@ func (r *outputRecord) mergeEncoding(encoded []byte) error {
 	} else if err := proto.Unmarshal(message, saved); err != nil {
 		return err
 	}
+	r.followedMoveCount = max(r.followedMoveCount, int(saved.FollowedMoveCount))
 	for _, input := range saved.DisplacedInputs {
 		r.addDisplacedInput(input)
 	}
@@ -119,7 +121,7 @@ func (r *outputRecord) addUpdate(update *jobfspb.Record_Update) {
 }
 
 func (r *outputRecord) encode() ([]byte, error) {
-	saved := &jobfspb.OutputRecord{AppliedRemovals: slices.Sorted(maps.Keys(r.appliedRemovals))}
+	saved := &jobfspb.OutputRecord{AppliedRemovals: slices.Sorted(maps.Keys(r.appliedRemovals)), FollowedMoveCount: uint32(r.followedMoveCount)}
 	for _, name := range slices.Sorted(maps.Keys(r.displacedInputs)) {
 		saved.DisplacedInputs = append(saved.DisplacedInputs, r.displacedInputs[name])
 	}

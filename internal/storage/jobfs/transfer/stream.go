@@ -57,6 +57,8 @@ type Listing struct {
 	Notes []string
 	// Superseded has the entries of jobfspb.Record_Superseded.
 	Superseded []*jobfspb.Entry
+	// DirectoryMoves is jobfspb.Tree.DirectoryMoves.
+	DirectoryMoves []*jobfspb.DirectoryMove
 }
 
 // ListFiles returns the entries whose contents follow the listing, in order.
@@ -132,6 +134,9 @@ func (l *Listing) encode() []*jobfspb.Record {
 	}
 	for _, entry := range l.Superseded {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Superseded{Superseded: entry}})
+	}
+	for _, move := range l.DirectoryMoves {
+		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_DirectoryMove{DirectoryMove: move}})
 	}
 	for _, note := range l.Notes {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Note{Note: note}})
@@ -217,6 +222,13 @@ func (l *Listing) addRecord(record *jobfspb.Record) error {
 		return nil
 	case *jobfspb.Record_Superseded:
 		l.Superseded = append(l.Superseded, kind.Superseded)
+		return nil
+	case *jobfspb.Record_DirectoryMove:
+		move := kind.DirectoryMove
+		if !isValidPath(move.GetOldPath()) || !isValidPath(move.GetNewPath()) {
+			return fmt.Errorf("%w: unexpected move of %.100q to %.100q in the listing", ErrInvalidStream, move.GetOldPath(), move.GetNewPath())
+		}
+		l.DirectoryMoves = append(l.DirectoryMoves, move)
 		return nil
 	case *jobfspb.Record_Note:
 		l.Notes = append(l.Notes, kind.Note)

@@ -1,0 +1,52 @@
+package livebase
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+)
+
+// maxAttributeBytes is Linux's limit for an extended attribute, and for the list of their names.
+const maxAttributeBytes = 64 << 10
+
+// ListDirectoryWriters returns the input IDs of the jobs whose transfers have marked directory. It returns an error if a
+// writer may be missing from the result: the file system has no extended attributes, or a transfer is creating the directory.
+func (r *Reader) ListDirectoryWriters(ctx context.Context, directory string) ([]string, error) {
+	return runAsOwner(ctx, r.threads, func() (inputIDs []string, err error) {
+		descriptor, err := r.openPath(directory, unix.O_RDONLY|unix.O_DIRECTORY)
+		if err != nil {
+			return nil, err
+		}
+		defer unix.Close(descriptor)
+		var status unix.Stat_t
+		if err := unix.Fstat(descriptor, &status); err != nil {
+			return nil, err
+		}
+		if status.Mode&(unix.S_ISVTX|0o777) == dirformat.UnmarkedDirectoryPermissions {
+			return nil, unix.EAGAIN
+		}
+		// The list is empty, without an error, on a file system that has no extended attributes.
+		if _, err := unix.Fgetxattr(descriptor, dirformat.OriginAttributePrefix, nil); !errors.Is(err, unix.ENODATA) {
+			return nil, errors.ErrUnsupported
+		}
+		buffer := make([]byte, maxAttributeBytes)
+		length, err := unix.Flistxattr(descriptor, buffer)
+		if err != nil {
+			return nil, err
+		}
+		for name := range strings.SplitSeq(string(buffer[:length]), "\x00") {
+			if !strings.HasPrefix(name, dirformat.OriginAttributePrefix) {
+				continue
+			}
+			if length, err = unix.Fgetxattr(descriptor, name, buffer); err != nil {
+				return nil, err
+			}
+			inputIDs = append(inputIDs, string(buffer[min(1, length):length]))
+		}
+		return inputIDs, nil
+	}, nil)
+}

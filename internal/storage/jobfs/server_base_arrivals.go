@@ -1,0 +1,57 @@
+package jobfs
+
+import (
+	"path"
+	"slices"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+)
+
+// A transfer of an earlier checkpoint, or of a rolled-back run, may create a directory that the job does not have. The job cannot
+// know its identity, so the whiteout matches every directory, and the server examines each that it finds. See journal/live-base.md.
+
+// listDirectoryWhiteouts returns the whiteouts that query needs for isArrivedDirectory, by name.
+func (q baseQuery) listDirectoryWhiteouts() (whiteouts map[string]*jobfspb.Whiteout) {
+	if q.node.Children == nil {
+		return nil
+	}
+	addWhiteout := func(name string) {
+		if whiteout := q.node.Children.Whiteouts[name]; hidesOwnDirectories(whiteout) && q.node.Children.ByName[name] == nil {
+			if whiteouts == nil {
+				whiteouts = map[string]*jobfspb.Whiteout{}
+			}
+			whiteouts[name] = whiteout
+		}
+	}
+	if addWhiteout(q.name); q.isListing {
+		for name := range q.node.Children.Whiteouts {
+			addWhiteout(name)
+		}
+	}
+	return whiteouts
+}
+
+// isArrivedDirectory reports whether status, which may be nil, is that of a directory that whiteout matches only because the job's output
+// could have created it, and that someone else has created or filled. It reads the base, and does not need the lock.
+func (s *Server) isArrivedDirectory(truePath string, status *livebase.Status, whiteout *jobfspb.Whiteout) bool {
+	if status == nil || !dirformat.IsDirectory(status.Mode) || hidesVersion(whiteout, status) {
+		return false
+	}
+	if inputIDs, err := s.config.Base.ListDirectoryWriters(s.ctx, truePath); err == nil && !slices.ContainsFunc(inputIDs, s.isOwnInputID) {
+		return true
+	}
+	// A replay must be able to create its directory again, although the user has added files to the rolled-back one.
+	if slices.Contains(whiteout.Fingerprints, outputDirectoryFingerprint) {
+		return false
+	}
+	entries, _ := s.config.Base.List(s.ctx, truePath) // A directory that cannot be listed stays hidden.
+	for _, child := range whiteout.Children {
+		name := string(child.Name)
+		if entry := entries[name]; entry != nil && isHiddenBy(child, entry) && !s.isArrivedDirectory(path.Join(truePath, name), entry, child) {
+			delete(entries, name)
+		}
+	}
+	return len(entries) > 0
+}
