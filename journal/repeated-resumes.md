@@ -74,5 +74,7 @@ The copied marks also ended the conflict that a resumed job had with its own ear
 | Found by | Cause | Now |
 |---|---|---|
 | 3 of 24 seeds | A restored directory had no identity until its first lookup, so a rename before that was a removal | The resume reads it |
+| 1 of 600 seeds | An outdated base link at the old path had the directory's identity too, and could not move | One entry is selected for each identity |
+| 1 of 1,000 seeds | The search for a directory's new path found one below its old path. The lookup of that searched again, until the agent's stack overflowed | The search compares the birth time, since inode numbers are reused. A directory that really is below its old path fails the job by name |
 | Reading | The whiteouts for an output below a directory that the checkpoint had removed were dropped, so `mkdir` showed that output | They are nested in that directory's whiteout |
 | Reading | A directory that came back to its first name counted its superseded tails twice | The move deletes the inputs at the old path |

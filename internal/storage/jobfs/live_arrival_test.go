@@ -225,19 +225,21 @@ func TestChangedDirectoryFollowsTheHostsRename(t *testing.T) {
 }
 
 func TestChangesUnderBothNamesOfADirectoryFailTheJob(t *testing.T) {
-	base := CreateFiles(t.TempDir(), map[string]string{"active/input": ""})
-	j := StartLiveJob(t, base)
-	mount := j.Mount(0, 0)
-	mount.RunScript(t, "touch active/first")
-	RunOnHost(base, "mv active done")
-	mount.RunScript(t, "touch done/second")
-	command := mount.RunShell("ls active")
-	Check(command.Start())
-	if err := <-j.fatalErrors; !errors.Is(err, ErrBaseChanged) || !strings.Contains(err.Error(), base+"/active") {
-		t.Errorf("error %v, expected ErrBaseChanged with the path", err)
+	for hostScript, jobScript := range map[string]string{"mv active done": "touch done/second", "mv active done; mkdir active; mv done active": "true"} {
+		base := CreateFiles(t.TempDir(), map[string]string{"active/input": ""})
+		j := StartLiveJob(t, base)
+		mount := j.Mount(0, 0)
+		mount.RunScript(t, "touch active/first")
+		RunOnHost(base, hostScript)
+		mount.RunScript(t, jobScript)
+		command := mount.RunShell("ls active")
+		Check(command.Start())
+		if err := <-j.fatalErrors; !errors.Is(err, ErrBaseChanged) || !strings.Contains(err.Error(), base+"/active") {
+			t.Errorf("error %v after %s, expected ErrBaseChanged with the path", err, hostScript)
+		}
+		j.Stop()
+		_ = command.Wait()
 	}
-	j.Stop()
-	_ = command.Wait()
 }
 
 func TestPublishedFileThatTheUserMovesBackStays(t *testing.T) {

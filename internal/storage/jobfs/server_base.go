@@ -57,6 +57,8 @@ type baseResults struct {
 	err error
 	// searches has the results of searchBase.
 	searches map[livebase.Search]searchResult
+	// movingDirectories is the stack of those whose new paths findRenamedDirectory is looking up.
+	movingDirectories []*Inode
 }
 
 // convertBaseError returns what the guest would have got from the host's file system.

@@ -91,7 +91,7 @@ func (s *Server) followHostRename(c *call, node *Inode, result *baseResult) erro
 		return nil
 	}
 	if !node.canMoveTo(parent, name) {
-		return fmt.Errorf("%w: %s was renamed to %s while the job ran, and the job has changed files under both paths", ErrBaseChanged, base.getPath(), path.Join(parent.Base.getPath(), name))
+		return newBothPathsError(node, path.Join(parent.Base.getPath(), name))
 	}
 	if c.base.pendingCount > 0 {
 		return errDeferred
@@ -119,6 +119,10 @@ func (s *Server) followHostRename(c *call, node *Inode, result *baseResult) erro
 	return err
 }
 
+func newBothPathsError(directory *Inode, newPath string) error {
+	return fmt.Errorf("%w: %s was renamed to %s while the job ran, and the job has changed files under both paths", ErrBaseChanged, directory.Base.getPath(), newPath)
+}
+
 // findRenamedDirectory returns the parent and the name that the live bases now have for node, or nil. It does not look for a
 // directory that leads to the home directory or to the working directory, which keep their paths, nor for a private one.
 func (s *Server) findRenamedDirectory(c *call, node *Inode) (parent *Inode, name string, err error) {
@@ -128,11 +132,17 @@ func (s *Server) findRenamedDirectory(c *call, node *Inode) (parent *Inode, name
 	}) {
 		return nil, "", nil
 	}
-	truePaths, err := s.searchBase(c, tops, livebase.Search{TruePath: string(reference.Path), Inode: reference.Inode, LinkCount: 1, IsDirectory: true})
+	truePaths, err := s.searchBase(c, tops, livebase.NewDirectorySearch(reference))
 	if err != nil || len(truePaths) == 0 || truePaths[0] == node.Base.getPath() {
 		return nil, "", err
 	}
+	// The new path may lead through the old one.
+	if slices.Contains(c.base.movingDirectories, node) {
+		return nil, "", newBothPathsError(node, truePaths[0])
+	}
+	c.base.movingDirectories = append(c.base.movingDirectories, node)
 	parent, _, err = s.lookUpTruePath(c, tops, path.Dir(truePaths[0]))
+	c.base.movingDirectories = c.base.movingDirectories[:len(c.base.movingDirectories)-1]
 	if name = path.Base(truePaths[0]); err != nil || parent == nil || parent.Children == nil || parent.Base == nil || s.isPrivatePath(path.Join(parent.GetJobPath(), name)) {
 		return nil, "", err
 	}

@@ -145,8 +145,7 @@ func (s *Server) findNewPath(ctx context.Context, directory *Inode, tops []strin
 	if s.isDirectoryAt(ctx, directory, directory.Base.getPath()) {
 		return ""
 	}
-	search := livebase.Search{TruePath: directory.Base.getPath(), Inode: directory.Base.reference.Inode, LinkCount: 1, IsDirectory: true}
-	if truePaths, _ := s.config.Base.FindPaths(ctx, search, tops); len(truePaths) > 0 && s.isDirectoryAt(ctx, directory, truePaths[0]) {
+	if truePaths, _ := s.config.Base.FindPaths(ctx, livebase.NewDirectorySearch(directory.Base.reference), tops); len(truePaths) > 0 {
 		return truePaths[0]
 	}
 	return ""

@@ -2,7 +2,6 @@ package jobfs
 
 import (
 	"context"
-	"fmt"
 	"path"
 	"slices"
 
@@ -36,6 +35,22 @@ func (t *Tree) indexBaseDirectories() map[string]*jobfspb.Entry {
 	return directories
 }
 
+// listIdentifiedDirectories returns the directories below roots that the server has seen in the base. An outdated base link
+// can have the identity of another entry, so it returns for each the one with state of the job, or else the newest.
+func (t *Tree) listIdentifiedDirectories() []*Inode {
+	directories, byIdentity := t.Inodes[dirformat.RootInode].appendDirectories(nil)[1:], map[uint64]*Inode{}
+	for _, node := range directories {
+		if node.Base.getReference().GetBirthTime() == 0 || node.getParent().Base == nil {
+			continue
+		}
+		identity := node.describeVersion().BaseIdentity
+		if other := byIdentity[identity]; other == nil || other.isBaseOnly() && (!node.isBaseOnly() || node.number > other.number) {
+			byIdentity[identity] = node
+		}
+	}
+	return slices.DeleteFunc(directories, func(node *Inode) bool { return byIdentity[node.describeVersion().BaseIdentity] != node })
+}
+
 // isDirectoryAt reports whether the base has the directory that node was last seen as at truePath.
 func (s *Server) isDirectoryAt(ctx context.Context, node *Inode, truePath string) bool {
 	statuses, err := s.config.Base.Stat(ctx, truePath)
@@ -50,10 +65,7 @@ func (s *Server) replayHostRenames(ctx context.Context, later *Tree) (moves []re
 	}
 	var pending []*Inode
 	newPaths := map[*Inode]string{}
-	for _, node := range s.tree.Inodes[dirformat.RootInode].appendDirectories(nil) {
-		if len(node.Links) == 0 || node.Base.getReference().GetBirthTime() == 0 || node.getParent().Base == nil {
-			continue
-		}
+	for _, node := range s.tree.listIdentifiedDirectories() {
 		jobPaths := laterPaths[node.describeVersion().BaseIdentity]
 		if len(jobPaths) == 0 || slices.Contains(jobPaths, node.GetJobPath()) {
 			continue
@@ -85,8 +97,7 @@ func (s *Server) replayHostRenames(ctx context.Context, later *Tree) (moves []re
 	for len(pending) > 0 {
 		index := slices.IndexFunc(pending, tryMove)
 		if index < 0 {
-			return nil, fmt.Errorf("%w: %s was renamed to %s after the checkpoint, and the job has changed files under both paths", ErrBaseChanged,
-				pending[0].Base.getPath(), dirformat.GetTruePath("", newPaths[pending[0]]))
+			return nil, newBothPathsError(pending[0], dirformat.GetTruePath("", newPaths[pending[0]]))
 		}
 		pending = slices.Delete(pending, index, index+1)
 	}

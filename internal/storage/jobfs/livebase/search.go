@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
 const (
@@ -45,6 +46,18 @@ type Search struct {
 	Inode       uint64
 	LinkCount   int
 	IsDirectory bool
+	// BirthTime, if not 0, excludes a later file that has got the inode number.
+	BirthTime int64
+}
+
+// NewDirectorySearch returns the search for the directory that reference has identified.
+func NewDirectorySearch(reference *jobfspb.BaseReference) Search {
+	return Search{TruePath: string(reference.Path), Inode: reference.Inode, BirthTime: reference.BirthTime, LinkCount: 1, IsDirectory: true}
+}
+
+func (r *Reader) hasBirthTime(truePath string, birthTime int64) bool {
+	status, _ := r.statPath(truePath) // A path that cannot be examined is of no use.
+	return status != nil && status.BirthTime == birthTime
 }
 
 // FindPaths returns those paths of a file that are below tops. It searches outward from search.TruePath, and skips other file systems and what the owner cannot list.
@@ -79,7 +92,9 @@ func (r *Reader) FindPaths(ctx context.Context, search Search, tops []string) ([
 					entryCount += listed.entryCount
 					pending = append(pending, listed.subdirectories...)
 					for _, name := range listed.namesByInode[search.Inode] {
-						truePaths = append(truePaths, path.Join(directory, name))
+						if found := path.Join(directory, name); search.BirthTime == 0 || r.hasBirthTime(found, search.BirthTime) {
+							truePaths = append(truePaths, found)
+						}
 					}
 				}
 			}
