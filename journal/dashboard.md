@@ -45,3 +45,12 @@ Tried the morning after, the first page said "No jobs", and a finished job had t
 
 Which rank was slow comes from the events instead. They now have a separate limit for checkpoints, both in the leader and in the dashboard:
 two nights of 40 jobs otherwise fill the log with checkpoints alone.
+
+## Limits, usage, labels and drains
+
+They come with the cluster's one request, as two further calls to the leader. A host's fault, drain and labels share one column of notes, which the filter searches.
+
+Trying the earlier faults again on a real cluster, in headless Chromium, showed them fixed: canceled and fetched, conflicting and lost output, a host's return, an ending job,
+a resumed job's elapsed time and the error banner. It found three more. At 390 px the detail of each incident was off the screen. At 800 px the job table
+scrolled sideways once it had real times in it, although the test's one job fitted. And "no copy of the output remains" stood beside "output written".
+Hiding ever more columns left a note eight characters wide, so below 600 px the last cell has a line of its own.

@@ -38,6 +38,24 @@ The check is therefore in the scheduler's pass. Recovering jobs stay charged and
 
 A wait reason names the limit and not what is in use. Otherwise each start would change the reason of up to 10,000 jobs, and notify their watchers.
 
+The simulation's first broken build left recovering jobs uncharged, and 100 schedules did not catch it. The likely cause is that a recovery that can fit
+holds up the queue anyway. `TestRecoveringJobKeepsItsPartOfTheLimit` covers one that cannot.
+
+## Cost
+
+`BenchmarkFullQueue`, one pass over 10,000 queued jobs, in milliseconds, alternating on a machine with a load of about 100:
+
+| Jobs, owners | Before | With limits and the fair order | Also with one search for excluded hosts for each pass, and preallocated queues |
+|---|---|---|---|
+| MPI, 1 | 33, 29, 28 | 38, 30, 31 | 35, 29, 38 |
+| MPI, 100 | 32, 31, 26 | 41, 30, 41 | 37, 28, 41 |
+| Batch, 1 | 37, 30, 31 | 42, 34, 48 | 38, 31, 40 |
+| Batch, 100 | 92, 77, 74 | 39, 37, 51 | 39, 33, 37 |
+
+The later columns also have constraints, which came at the same time. The order takes 3 ms of a pass. The batch queue used to scan all owners for each job, and now keeps
+them sorted. The last column's gain is within the noise; the profile gave the search 3 ms at 100 hosts, and it grows with their number. A third of a pass is the search for
+images to repair or verify. An earlier series, at a load of over 500, ranged from 41 to 292 ms and showed nothing.
+
 ## Usage
 
 | Option | Verdict |

@@ -130,8 +130,8 @@ var brokenWaits = []struct {
 	{"FindsItsImages", brokenBuild{"fetch nothing during the wait", "standby: .* has not fetched", []mutation.Substitution{
 		{File: leaderDirectory + "standby.go", Old: "if planned == nil ||", New: "if planned == nil || len(planned) > 0 ||"},
 	}}},
-	{"SchedulesWithLimits", brokenBuild{"free the quota of a recovering job", "limits: .* starts with", []mutation.Substitution{
-		{File: leaderDirectory + "quotas.go", Old: "if isActive(j.Job) { set.getDemand", New: "if j.isPlaced() { set.getDemand"},
+	{"SchedulesWithLimits", brokenBuild{"charge no time between terms", "usage: .* is off", []mutation.Substitution{
+		{File: leaderDirectory + "job.go", Old: "if record.GetUsage() != nil {", New: "if false {"},
 	}}},
 	{"SchedulesWithLimits", brokenBuild{"forget the limits at a failover", "limits: .* starts with", []mutation.Substitution{
 		{File: leaderDirectory + "core.go", Old: "newLimitTable(snapshot.GetLimits())", New: "newLimitTable(nil)"},

@@ -85,6 +85,22 @@ func (c *fakeCluster) ListJobs(context.Context, *gangpb.ListJobsRequest, ...grpc
 	return &gangpb.ListJobsResponse{Jobs: c.jobs}, nil
 }
 
+func (c *fakeCluster) ListLimits(context.Context, *emptypb.Empty, ...grpc.CallOption) (*gangpb.ListLimitsResponse, error) {
+	unlimited := new(int32(gangpb.Unlimited))
+	return &gangpb.ListLimitsResponse{Statuses: []*gangpb.LimitStatus{
+		{Limits: &gangpb.Limits{Subject: gangpb.NewDefaultSubject(), MaxReservedCpus: new(int32(512)), MaxBatchJobs: unlimited, MaxPriority: new(int32(0))}},
+		{Limits: &gangpb.Limits{Subject: gangpb.NewGroupSubject(100), MaxReservedCpus: unlimited, MaxBatchJobs: new(int32(200))}, BatchJobs: 200, WaitingJobs: 17},
+		{Limits: &gangpb.Limits{Subject: gangpb.NewUserSubject(markup), MaxReservedCpus: new(int32(12000)), MaxBatchJobs: unlimited, MaxPriority: unlimited}, ReservedCpus: 10240},
+	}}, nil
+}
+
+func (c *fakeCluster) GetUsage(_ context.Context, request *gangpb.GetUsageRequest, _ ...grpc.CallOption) (*gangpb.GetUsageResponse, error) {
+	return &gangpb.GetUsageResponse{StartTime: request.GetStartTime(), Owners: []*gangpb.OwnerUsage{
+		{Owner: markup, Usage: &gangpb.Usage{JobCount: 9000, BatchCpuSeconds: 5400}},
+		{Owner: "ada", Usage: &gangpb.Usage{JobCount: 1200, ReservedCpuSeconds: 2e6 * 3600, LostCpuSeconds: 1e5 * 3600}},
+	}}, nil
+}
+
 func (c *fakeCluster) GetJob(_ context.Context, request *gangpb.JobRequest, _ ...grpc.CallOption) (*gangpb.Job, error) {
 	if index := slices.IndexFunc(c.jobs, func(job *gangpb.Job) bool { return job.Id == request.Job }); index >= 0 {
 		return c.jobs[index], nil

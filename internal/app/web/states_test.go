@@ -92,10 +92,5 @@ func TestBrowserShowsWhyAJobEndsOnNarrowScreens(t *testing.T) {
 	page := startBrowser(t).MustPage(<-startDashboard(t, cluster))
 	expectText(t, page, "#jobs", "canceled by root")
 	expectText(t, page, ".tiles", "1 rank,")
-	for _, width := range []int{390, 800} {
-		page.MustSetViewport(width, 800, 1, false)
-		if excess := page.MustEval(`() => { const jobs = document.getElementById("jobs"); return jobs.scrollWidth - jobs.clientWidth; }`).Int(); excess > 0 {
-			t.Errorf("at a width of %d px, %d px of the job table are off the screen, expected none", width, excess)
-		}
-	}
+	expectNoOverflow(t, page, "jobs")
 }

@@ -20,13 +20,19 @@ import (
 // clusterEventCount is the number of incidents on the cluster's page. A job's page has all of its own.
 const clusterEventCount = 300
 
+// usagePeriod is how far back the cluster's page counts usage.
+const usagePeriod = 30 * 24 * time.Hour
+
 type clusterView struct {
-	User             string      `json:"user"`
-	TimeMilliseconds int64       `json:"time_milliseconds"`
-	Hosts            []hostView  `json:"hosts"`
-	Jobs             []jobView   `json:"jobs"`
-	Events           []eventView `json:"events"`
-	EventCount       int         `json:"event_count"`
+	User                   string      `json:"user"`
+	TimeMilliseconds       int64       `json:"time_milliseconds"`
+	Hosts                  []hostView  `json:"hosts"`
+	Jobs                   []jobView   `json:"jobs"`
+	Events                 []eventView `json:"events"`
+	EventCount             int         `json:"event_count"`
+	Limits                 []limitView `json:"limits"`
+	Usage                  []usageView `json:"usage"`
+	UsageStartMilliseconds int64       `json:"usage_start_milliseconds"`
 }
 
 type hostView struct {
@@ -44,7 +50,36 @@ type hostView struct {
 	CommodityShare   float64 `json:"commodity_share"`
 	BatchJobCount    uint32  `json:"batch_job_count"`
 	// Fault is the reason of the host's quarantine, or else of one of its faults.
-	Fault string `json:"fault"`
+	Fault  string   `json:"fault"`
+	Labels []string `json:"labels"`
+	// Drain is nil unless one has been requested. It may begin later.
+	Drain *drainView `json:"drain"`
+}
+
+type drainView struct {
+	Reason               string `json:"reason"`
+	User                 string `json:"user"`
+	StartMilliseconds    int64  `json:"start_milliseconds"`
+	EvictionMilliseconds int64  `json:"eviction_milliseconds"`
+}
+
+// limitView has the limits as the commands print them. Only a group's MaxPriority can be empty.
+type limitView struct {
+	Subject         string `json:"subject"`
+	ReservedCPUs    int64  `json:"reserved_cpus"`
+	MaxReservedCPUs string `json:"max_reserved_cpus"`
+	BatchJobs       int64  `json:"batch_jobs"`
+	MaxBatchJobs    string `json:"max_batch_jobs"`
+	MaxPriority     string `json:"max_priority"`
+	WaitingJobs     int64  `json:"waiting_jobs"`
+}
+
+type usageView struct {
+	Owner              string  `json:"owner"`
+	JobCount           int64   `json:"job_count"`
+	ReservedCPUSeconds float64 `json:"reserved_cpu_seconds"`
+	LostCPUSeconds     float64 `json:"lost_cpu_seconds"`
+	BatchCPUSeconds    float64 `json:"batch_cpu_seconds"`
 }
 
 type jobView struct {
@@ -60,6 +95,8 @@ type jobView struct {
 	IsHeld             bool          `json:"is_held"`
 	RankCount          int           `json:"rank_count"`
 	Priority           int32         `json:"priority"`
+	EffectivePriority  int32         `json:"effective_priority"`
+	Constraint         string        `json:"constraint"`
 	Incarnation        uint64        `json:"incarnation"`
 	Checkpoint         uint64        `json:"checkpoint"`
 	SubmitMilliseconds int64         `json:"submit_milliseconds"`
@@ -125,13 +162,32 @@ func newHostView(host *gangpb.Host) hostView {
 	description, load := host.GetDescription(), host.GetLoad()
 	faults := append([]*gangpb.HostFault{host.GetQuarantine().GetFault()}, host.GetFaults()...)
 	return hostView{
-		Fault: cmp.Or(faults...).GetReason(),
-		Name:  description.GetName(), State: host.GetState().FormatName(), Rack: description.GetRack(), Version: description.GetVersion(),
+		Fault: cmp.Or(faults...).GetReason(), Labels: append([]string{}, description.GetLabels()...), Drain: newDrainView(host.GetMaintenance()),
+		Name: description.GetName(), State: host.GetState().FormatName(), Rack: description.GetRack(), Version: description.GetVersion(),
 		CPUsUsed: host.GetReservedCpusUsed(), CPUsTotal: description.GetReservedCpuCount(),
 		MemoryBytesUsed: host.GetReservedMemoryBytesUsed(), MemoryBytesTotal: description.GetReservedMemoryBytes(),
 		StoreUsedBytes: load.GetStoreUsedBytes(), StoreFreeBytes: load.GetStoreFreeBytes(),
 		Noise: load.GetNoise(), CommodityShare: load.GetCommodityShare(), BatchJobCount: host.GetBatchJobCount(),
 	}
+}
+
+func newDrainView(maintenance *gangpb.Maintenance) *drainView {
+	if maintenance.GetStartTime() == nil {
+		return nil
+	}
+	return &drainView{maintenance.GetReason(), maintenance.GetUser(), convertTime(maintenance.GetStartTime()), convertTime(maintenance.GetEvictionTime())}
+}
+
+func newLimitView(entry *gangpb.LimitStatus) limitView {
+	limits := entry.GetLimits()
+	view := limitView{
+		Subject: limits.GetSubject().Format(), ReservedCPUs: entry.GetReservedCpus(), BatchJobs: entry.GetBatchJobs(), WaitingJobs: entry.GetWaitingJobs(),
+		MaxReservedCPUs: gangpb.FormatLimit(limits.GetMaxReservedCpus()), MaxBatchJobs: gangpb.FormatLimit(limits.GetMaxBatchJobs()),
+	}
+	if limits.MaxPriority != nil {
+		view.MaxPriority = gangpb.FormatLimit(limits.GetMaxPriority())
+	}
+	return view
 }
 
 func describeOutput(job *gangpb.Job) string {
@@ -189,6 +245,7 @@ func (s *server) newJobView(job *gangpb.Job) jobView {
 		IsMitigationOff: spec.GetMitigationDisabled(), ResumeCommand: buildResumeCommand(job), ExitCode: job.GetExitCode(), Output: describeOutput(job),
 		CheckpointMilliseconds: convertTime(job.GetCheckpoint().GetCommitTime()), EventCounts: eventCounts,
 		WaitMilliseconds: max(convertTime(job.GetSubmitTime()), convertTime(job.GetRequeueTime()), requeueMilliseconds), After: listDependencies(spec),
+		EffectivePriority: job.GetEffectivePriority(), Constraint: spec.GetConstraint(),
 	}
 }
 
@@ -201,8 +258,24 @@ func (s *server) getCluster(ctx context.Context, _ url.Values) (*clusterView, er
 	if err != nil {
 		return nil, err
 	}
+	limits, err := s.cluster.ListLimits(ctx, &emptypb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	usage, err := s.cluster.GetUsage(ctx, &gangpb.GetUsageRequest{StartTime: timestamppb.New(time.Now().Add(-usagePeriod))})
+	if err != nil {
+		return nil, err
+	}
 	view := &clusterView{
 		User: s.cluster.GetUserName(), TimeMilliseconds: time.Now().UnixMilli(), Hosts: []hostView{}, Jobs: []jobView{},
+		Limits: []limitView{}, Usage: []usageView{}, UsageStartMilliseconds: convertTime(usage.GetStartTime()),
+	}
+	for _, entry := range limits.GetStatuses() {
+		view.Limits = append(view.Limits, newLimitView(entry))
+	}
+	for _, owner := range usage.GetOwners() {
+		total := owner.GetUsage()
+		view.Usage = append(view.Usage, usageView{owner.GetOwner(), total.GetJobCount(), total.GetReservedCpuSeconds(), total.GetLostCpuSeconds(), total.GetBatchCpuSeconds()})
 	}
 	view.Events, view.EventCount = s.events.listIncidents(clusterEventCount)
 	for _, host := range hosts.GetHosts() {

@@ -71,8 +71,7 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, quotas quotaSet, jobs 
 			loads[j.GetOwner().GetName()] += getBatchUsage(j.GetSpec()).Load
 		}
 	}
-	var ready []*job
-	var queue []scheduler.QueuedBatchJob
+	ready, queue := make([]*job, 0, len(jobs)), make([]scheduler.QueuedBatchJob, 0, len(jobs))
 	for _, j := range jobs {
 		if input := c.findUnreachableInput(j); input != nil {
 			c.keepQueued(j, "waiting for a host that holds the input: "+formatAwaitedHolders(input))
@@ -83,6 +82,7 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, quotas quotaSet, jobs 
 			queue = append(queue, scheduler.QueuedBatchJob{Request: c.buildBatchRequest(j), Precedence: c.getPrecedence(j), Quota: quotas.getJobDemand(j)})
 		}
 	}
+	excludedHost := c.describeExcludedHost()
 	for index, admission := range cluster.AdmitBatchJobs(queue, loads) {
 		switch {
 		case admission.Host != "":
@@ -90,7 +90,7 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, quotas quotaSet, jobs 
 		case admission.AwaitedQuota != nil:
 			c.keepQueuedForQuota(ready[index], queue[index].Quota, admission.AwaitedQuota)
 		default:
-			c.keepQueued(ready[index], c.mentionFullDisks(explainBatchShortage(queue[index].Request)))
+			c.keepQueued(ready[index], joinClauses("; ", explainBatchShortage(queue[index].Request), excludedHost))
 		}
 	}
 }

@@ -134,6 +134,17 @@ func TestLowerLimitBlocksAResumeButNoRecoveryOrMove(t *testing.T) {
 	h.expectJob(h.submit(newSpec(1)), "starting", 1, "")
 }
 
+func TestRecoveringJobKeepsItsPartOfTheLimit(t *testing.T) {
+	h := newHarness(t, 3)
+	h.limitCPUs(gangpb.NewUserSubject(ada.Name), 6)
+	job, later := h.runAs(ada, newSpec(6)), h.submitAs(ada, newSpec(1))
+	h.crash("host-2")
+	// The recovery cannot fit, and has stopped holding its previous slots.
+	h.advance(11 * time.Minute)
+	h.expectJob(job, "recovering", 1, "")
+	h.expectJob(later, "queued", 0, "the limit of 6 reserved CPUs")
+}
+
 func TestBatchJobLimit(t *testing.T) {
 	h := newHarness(t, 2)
 	h.setLimits(&gangpb.Limits{Subject: gangpb.NewGroupSubject(sharedGID), MaxBatchJobs: proto.Int32(1)})

@@ -28,8 +28,11 @@ func (h *harness) addQueuedJobs(template *gangpb.Job, count int, owners ...strin
 func BenchmarkFullQueue(b *testing.B) {
 	const hostCount = 100
 	for _, kind := range []gangpb.JobKind{gangpb.JobKind_JOB_KIND_MPI, gangpb.JobKind_JOB_KIND_BATCH} {
-		for _, ownerCount := range []int{1, 100} {
-			b.Run(fmt.Sprintf("%v/owners=%d", kind, ownerCount), func(b *testing.B) {
+		for _, setting := range []struct {
+			ownerCount int
+			limit      int32
+		}{{1, gangpb.Unlimited}, {100, gangpb.Unlimited}, {100, 1}} {
+			b.Run(fmt.Sprintf("%v/owners=%d/group-limit=%s", kind, setting.ownerCount, gangpb.FormatLimit(setting.limit)), func(b *testing.B) {
 				h, spec := newHarness(b, hostCount), newSpec(1)
 				if spec.Kind = kind; spec.IsBatch() {
 					spec.BatchCpuCount = slotsPerHost
@@ -39,10 +42,13 @@ func BenchmarkFullQueue(b *testing.B) {
 					template = h.submit(spec)
 				}
 				var owners []string
-				for index := range ownerCount {
+				for index := range setting.ownerCount {
 					owners = append(owners, fmt.Sprint("user-", index))
 				}
 				h.addQueuedJobs(template, leader.MaxActiveJobs, owners...)
+				if setting.limit != gangpb.Unlimited {
+					h.setLimits(&gangpb.Limits{Subject: gangpb.NewGroupSubject(admin.GID), MaxReservedCpus: &setting.limit, MaxBatchJobs: &setting.limit})
+				}
 				for b.Loop() {
 					h.check(h.core.UpdateJob(admin, &gangpb.UpdateJobRequest{Job: template.GetId(), TimeLimit: durationpb.New(time.Duration(h.generateNumber()) * time.Second)}))
 					h.core.Flush()

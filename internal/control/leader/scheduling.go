@@ -148,7 +148,7 @@ func (c *Core) placeRestart(cluster *scheduler.Cluster, j *job, request schedule
 }
 
 func (c *Core) admitJobs(cluster *scheduler.Cluster, quotas quotaSet, jobs []*job, recovering *job) {
-	var queue []*scheduler.QueuedJob
+	queue := make([]*scheduler.QueuedJob, 0, len(jobs))
 	for _, j := range jobs {
 		blockingReason, filter := c.findBlockingReason(cluster, j), c.getVictimFilter(j)
 		if recovering != nil && !filter.Outranks(c.getPrecedence(recovering)) {
@@ -174,6 +174,7 @@ func (c *Core) admitJobs(cluster *scheduler.Cluster, quotas quotaSet, jobs []*jo
 			VictimOwner:   filter.VictimOwner,
 		})
 	}
+	excludedHost := c.describeExcludedHost()
 	for _, admission := range cluster.Admit(queue, c.listTimeLimitedJobs(), c.listPlacedJobs()...) {
 		j := c.jobsByID[admission.Job.ID]
 		j.overtakeCount, j.keepsSlots = admission.Job.OvertakeCount, admission.Job.KeepsSlots
@@ -185,7 +186,7 @@ func (c *Core) admitJobs(cluster *scheduler.Cluster, quotas quotaSet, jobs []*jo
 		case admission.IsPreempting:
 			c.setWaitReason(j, c.preemptJobs(j, admission.VictimIDs))
 		default:
-			c.keepQueued(j, c.mentionFullDisks(admission.Reason))
+			c.keepQueued(j, joinClauses("; ", admission.Reason, excludedHost))
 		}
 	}
 }
@@ -225,13 +226,18 @@ func (c *Core) mentionFullDisks(reason string) string {
 	if reason == "" {
 		return ""
 	}
+	return joinClauses("; ", reason, c.describeExcludedHost())
+}
+
+// describeExcludedHost returns "" if no host has a full disk or is quarantined.
+func (c *Core) describeExcludedHost() string {
 	if index := slices.IndexFunc(c.hosts, (*host).isDiskFull); index >= 0 {
-		return fmt.Sprintf("%s; the disk of host %s is full", reason, c.hosts[index].name)
+		return fmt.Sprintf("the disk of host %s is full", c.hosts[index].name)
 	}
 	if index := slices.IndexFunc(c.hosts, (*host).isQuarantined); index >= 0 {
-		return fmt.Sprintf("%s; host %s is quarantined", reason, c.hosts[index].name)
+		return fmt.Sprintf("host %s is quarantined", c.hosts[index].name)
 	}
-	return reason
+	return ""
 }
 
 func checkHostCount(cluster *scheduler.Cluster) string {

@@ -151,7 +151,7 @@ func (c *Core) buildBaseView(j *job) *gangpb.Job {
 	}
 	view.Reason = joinClauses("; ", view.GetReason(), cmp.Or(j.wait.reason, j.waitReason, c.explainBlockedDrain(j)))
 	if checkpoint := view.GetCheckpoint(); view.GetState().IsFinal() && checkpoint.GetDirectory() != nil && c.isDirectoryLost(j) {
-		view.IsOutputLost, view.Reason = true, joinClauses("; ", view.GetReason(), "no copy of the output remains")
+		view.IsOutputLost, view.Reason = true, joinClauses("; ", view.GetReason(), "no copy of the output remains on the hosts")
 	}
 	return view
 }

@@ -3,11 +3,12 @@ import {
   createCard, createChoice, createElement, createLegendEntry, createLimitedTable, createMeter, createSearchBox, createTile, updateChildren,
 } from "./elements.js";
 import { countNoun, formatBytes, formatCount, formatDuration, formatPercent, formatTime, sumBy } from "./format.js";
-import { HostMap, isUnheard } from "./hosts.js";
+import { hasScheduledDrain, HostMap, isUnheard } from "./hosts.js";
 import {
-  createEventTable, createJobLink, createStateBadge, describeIncidents, describeJob, formatElapsed, formatGoodput, getGoodput, getTotalSeconds,
-  listRiskSegments, listTimeShares,
+  createEventTable, createJobLink, createStateBadge, describeIncidents, describeJob, formatElapsed, formatGoodput, formatPriority, getGoodput,
+  getTotalSeconds, listRiskSegments, listTimeShares,
 } from "./jobs.js";
+import { UserCards } from "./users.js";
 
 const maxJobRowCount = 200;
 const dayMilliseconds = 86400e3;
@@ -58,12 +59,14 @@ function createTiles({ hosts, jobs, time_milliseconds: now }) {
   const freeCPUCount = sumBy(up, (host) => (host.state === "ready" ? host.cpus_total - host.cpus_used : 0));
   const cpuShare = sumHosts("cpus_used") / (sumHosts("cpus_used") + freeCPUCount) || 0;
   const active = jobs.filter(jobSelections[1].matches);
+  const scheduledCount = up.filter(hasScheduledDrain).length;
   const throttledCount = up.filter((host) => host.commodity_share < 1).length;
   return [
     ...createNightTiles(jobs, now),
     createTile("Active jobs", formatCount(active.length), `${countNoun(sumBy(active, (job) => job.rank_count), "rank")}, ` +
       `${jobs.filter(isQueued).length} queued, ${jobs.filter((job) => job.state === "suspended").length} suspended`),
     createTile("Hosts up", formatCount(up.length), `${hosts.length - up.length} down or suspected, ${up.filter((host) => /^drain/.test(host.state)).length} draining or drained` +
+      (scheduledCount ? `, ${scheduledCount} with a drain scheduled` : "") +
       ["quarantined", "stopping"].map((state) => [up.filter((host) => host.state === state).length, state])
         .filter(([count]) => count > 0).map(([count, state]) => `, ${count} ${state}`).join(""),
       [{ share: up.length / hosts.length, color: "productive" }, { share: 1 - up.length / hosts.length, color: "rollback" }]),
@@ -99,10 +102,11 @@ function createJobTable({ jobs, time_milliseconds: now }) {
 
 function createQueueTable({ jobs, time_milliseconds: now }) {
   return createLimitedTable({
-    headers: ["Job", "ID", "Owner", "Ranks", "Priority", "Waiting", "Reason"], items: jobs.filter(isQueued).sort((a, b) => b.priority - a.priority),
+    headers: ["Job", "ID", "Owner", "Ranks", "Priority", "Waiting", "Reason"],
+    items: jobs.filter(isQueued).sort((a, b) => b.effective_priority - a.effective_priority || b.priority - a.priority),
     maxRowCount: maxJobRowCount, emptyText: "No job is waiting.", advice: "Search the jobs for the others.",
     createRow: (job) => [
-      createJobLink(job), job.id, job.owner, formatCount(job.rank_count), job.priority, formatDuration(Math.max(0, now - job.wait_milliseconds) / 1000),
+      createJobLink(job), job.id, job.owner, formatCount(job.rank_count), formatPriority(job), formatDuration(Math.max(0, now - job.wait_milliseconds) / 1000),
       job.state === "uploading" ? "the input is being uploaded" : job.reason,
     ],
   });
@@ -116,6 +120,7 @@ export class ClusterPage {
   #queueCard = createCard("Queue", [], this.#queue);
   #events = createElement("div.scroll", { id: "events" });
   #hostMap = new HostMap();
+  #userCards = new UserCards();
 
   constructor() {
     const changeFilter = (change) => { Object.assign(filter, change); this.update(this.#reply); };
@@ -124,7 +129,9 @@ export class ClusterPage {
       createSearchBox("Name, ID, owner or state", "Search jobs", (text) => changeFilter({ text }), filter.text),
       createChoice(jobSelections, (selection) => changeFilter({ selection }), filter.selection),
     ];
-    this.elements = [this.#tiles, this.#queueCard, createCard("Jobs", controls, this.#jobs), createCard("Incidents", [], this.#events), this.#hostMap.element];
+    this.elements = [
+      this.#tiles, this.#queueCard, createCard("Jobs", controls, this.#jobs), createCard("Incidents", [], this.#events), this.#hostMap.element, this.#userCards.element,
+    ];
   }
 
   getTitle() { return "Cluster"; }
@@ -139,5 +146,6 @@ export class ClusterPage {
     this.#queueCard.hidden = !reply.jobs.some(isQueued);
     updateChildren(this.#events, createEventTable(reply.events, reply.event_count, new Map(reply.jobs.map((job) => [job.id, job]))));
     this.#hostMap.update(reply.hosts);
+    this.#userCards.update(reply);
   }
 }

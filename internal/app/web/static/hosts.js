@@ -2,7 +2,7 @@
 import {
   attachTooltip, createBadge, createCard, createChoice, createElement, createLegendEntry, createMeter, createSearchBox, createTable, updateChildren,
 } from "./elements.js";
-import { formatBytes, formatCount, formatPercent } from "./format.js";
+import { formatBytes, formatCount, formatPercent, formatTime } from "./format.js";
 
 const minRowCount = 8;
 const nameOrder = new Intl.Collator("en", { numeric: true });
@@ -10,7 +10,9 @@ const stateColors = { ready: "productive", down: "rollback", suspected: "outage"
 
 export const isUnheard = (host) => host.state === "down" || host.state === "suspected";
 
-const getUrgency = (host) => isUnheard(host) + (host.state !== "ready");
+export const hasScheduledDrain = (host) => host.state === "ready" && host.drain !== null;
+
+const getUrgency = (host) => isUnheard(host) + (host.state !== "ready") + hasScheduledDrain(host) / 2;
 
 const getStoreShare = (host) => host.store_used_bytes / (host.store_used_bytes + host.store_free_bytes) || 0;
 
@@ -21,8 +23,16 @@ const measures = [
   { label: "Storage", color: "hold", getShare: getStoreShare, legend: "checkpoint storage in use" },
 ];
 
+function describeDrain({ drain }) {
+  if (!drain) return "";
+  const eviction = drain.eviction_milliseconds ? `, eviction from ${formatTime(drain.eviction_milliseconds)}` : "";
+  return `drain by ${drain.user} from ${formatTime(drain.start_milliseconds)}${eviction}${drain.reason && `: ${drain.reason}`}`;
+}
+
+const listNotes = (host) => [host.fault && `fault: ${host.fault}`, describeDrain(host), host.labels.length && `labels: ${host.labels.join(", ")}`].filter(Boolean);
+
 function describeHost(host) {
-  const summary = `${host.name}: ${host.state}${host.rack && `, rack ${host.rack}`}${host.fault && `\nFault: ${host.fault}`}`;
+  const summary = [`${host.name}: ${host.state}${host.rack && `, rack ${host.rack}`}`, ...listNotes(host)].join("\n");
   if (isUnheard(host)) return summary;
   return [
     summary,
@@ -34,15 +44,16 @@ function describeHost(host) {
 
 function createRow(host) {
   const state = createBadge(host.state, stateColors[host.state]);
-  if (isUnheard(host)) return [host.name, state, host.rack || "–", "–", "–", "–", "–", "–", host.version];
+  const note = listNotes(host).join("; ");
+  if (isUnheard(host)) return [host.name, state, host.rack || "–", "–", "–", "–", "–", "–", host.version, note];
   const createShareMeter = (share, color) => createMeter(formatPercent(share), [{ share, color }]);
   return [
-    host.name, host.fault ? createElement("span", {}, state, ` ${host.fault}`) : state, host.rack || "–",
+    host.name, state, host.rack || "–",
     createMeter(`${host.cpus_used}/${host.cpus_total}`, [{ share: host.cpus_used / host.cpus_total, color: "productive" }]),
     `${formatBytes(host.memory_bytes_used)} of ${formatBytes(host.memory_bytes_total)}`,
     createShareMeter(host.noise, "straggler"),
     `${formatPercent(host.commodity_share)} allowed, ${host.batch_job_count} batch`,
-    createShareMeter(getStoreShare(host), "hold"), host.version,
+    createShareMeter(getStoreShare(host), "hold"), host.version, note,
   ];
 }
 
@@ -55,7 +66,7 @@ export class HostMap {
 
   constructor() {
     const choice = createChoice(measures, (measure) => { this.#measure = measure; this.#render(); });
-    const search = createSearchBox("Name, rack or state", "Filter hosts", (text) => { this.#filter = text; this.#render(); });
+    const search = createSearchBox("Name, rack, state or label", "Filter hosts", (text) => { this.#filter = text; this.#render(); });
     attachTooltip(this.#grid, ({ target }) => target.dataset.index && describeHost(this.#hosts[target.dataset.index]));
     this.element = createCard("Hosts", [search, choice], this.#grid, this.#details);
   }
@@ -67,17 +78,17 @@ export class HostMap {
 
   #render() {
     const { color, getShare, legend } = this.#measure;
-    const matches = (host) => `${host.name} ${host.rack} ${host.state}`.toLowerCase().includes(this.#filter);
+    const matches = (host) => `${host.name} ${host.rack} ${host.state} ${listNotes(host).join(" ")}`.toLowerCase().includes(this.#filter);
     this.#grid.style.setProperty("--color", `var(--${color})`);
     updateChildren(this.#grid, this.#hosts.map((host, index) => createElement(
-      `div.host.${host.state}${matches(host) ? "" : ".excluded"}`, { "data-index": index, "--level": formatPercent(getShare(host)) })));
+      `div.host.${host.state}${hasScheduledDrain(host) ? ".scheduled" : ""}${matches(host) ? "" : ".excluded"}`, { "data-index": index, "--level": formatPercent(getShare(host)) })));
 
     const selected = this.#hosts.filter(matches).sort((a, b) => getUrgency(b) - getUrgency(a) || getShare(b) - getShare(a));
     const rowCount = Math.max(minRowCount, selected.filter(isUnheard).length);
-    const headers = ["Host", "State", "Rack", "Reserved CPUs", "Reserved memory", "Noise", "Commodity zone", "Storage", "Version"];
+    const headers = ["Host", "State", "Rack", "Reserved CPUs", "Reserved memory", "Noise", "Commodity zone", "Storage", "Version", "Note"];
     updateChildren(this.#details, [
       createElement("div.legend", {}, createLegendEntry(legend, color), createLegendEntry("down", "rollback"), createLegendEntry("suspected", "outage"),
-        createLegendEntry("draining or drained", "migration"),
+        createLegendEntry("draining or drained", "migration"), createElement("span", {}, createElement("span.swatch.scheduled"), "drain scheduled"),
         createLegendEntry("quarantined", "straggler"),
         selected.length > rowCount ? `The table has ${rowCount} of ${formatCount(selected.length)} hosts: all that are down or suspected, then the drained and the highest.` : ""),
       createTable(headers, selected.slice(0, rowCount).map(createRow), "No hosts."),

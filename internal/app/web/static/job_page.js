@@ -5,8 +5,8 @@ import {
 } from "./elements.js";
 import { formatBytes, formatCount, formatDateTime, formatDuration, formatPercent, formatTime } from "./format.js";
 import {
-  createEventTable, createJobLink, describeIncidents, describeJob, eventColors, formatElapsed, formatGoodput, getDisplayedState, getGoodput, getTotalSeconds,
-  listRiskSegments, listTimeShares,
+  createEventTable, createJobLink, describeIncidents, describeJob, eventColors, formatElapsed, formatGoodput, formatPriority, getDisplayedState, getGoodput,
+  getTotalSeconds, listRiskSegments, listTimeShares,
 } from "./jobs.js";
 
 const minColumnCount = 60;
@@ -61,6 +61,8 @@ function createDetails({ job, commands, rank_hosts: rankHosts, output_directory:
   return createTable(["Field", "Value"], [
     ["Command", (commands ?? []).map((words) => (words ?? []).map(quoteWord).join(" ")).join(" : ")],
     ["After", job.after.length && createElement("span", {}, ...job.after.flatMap((dependency) => [", ", createJobLink(dependency)]).slice(1))],
+    ["Priority", (job.priority || job.effective_priority) && formatPriority(job)],
+    ["Constraint", job.constraint],
     ["Times", times.filter(([, time]) => time).map(([name, time]) => `${name} ${formatDateTime(time)}`).join(", ")],
     ["Incidents", describeIncidents([job]) || "none"],
     ["Mitigation", job.is_mitigation_off ? "off: stragglers are reported, but nothing is done about them" : ""],

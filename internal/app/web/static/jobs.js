@@ -12,6 +12,7 @@ export const eventColors = {
   checkpoint_committed: "checkpoint", migration_completed: "migration", straggler_detected: "straggler", zone_throttled: "productive",
   job_restarted: "rollback", job_stalled: "stall", host_failed: "rollback", host_quarantined: "straggler", host_suspected: "outage", outage_started: "outage", rank_repinned: "productive",
   job_preempted: "directory", output_not_written: "rollback", checkpoint_aborted: "recovery", migration_aborted: "recovery",
+  host_drain_scheduled: "migration", host_draining: "migration", host_drained: "migration",
 };
 
 export const getDisplayedState = (job) => (job.is_held ? "held" : job.stall_seconds ? "stalled" : job.state);
@@ -26,6 +27,8 @@ export const getTotalSeconds = (job) => job.productive_seconds + sumBy(job.losse
 export const getGoodput = (job) => job.productive_seconds / getTotalSeconds(job);
 
 export const formatGoodput = (goodput) => (Number.isFinite(goodput) ? formatPercent(goodput, 1) : "–");
+
+export const formatPriority = (job) => `${job.priority}${job.effective_priority === job.priority ? "" : `, limited to ${job.effective_priority}`}`;
 
 export function listTimeShares(job) {
   return [{ cause: "productive", seconds: job.productive_seconds }, ...job.losses]
