@@ -126,7 +126,12 @@ A published file stayed the job's own, so the job missed a later edit or removal
 | **Keep the copy, compare it with the base at each lookup, and drop it only when they differ** | Chosen. The mark does not match such a file either, so no transfer touches it. A lookup of a published file costs a round trip and a `stat` |
 
 An NFS client caches a name's absence, which looks like a removal. So a difference counts only after `statx` with `AT_STATX_FORCE_SYNC` on each directory of the path, which makes the client drop the names of a changed directory.
-Absence also must not be the result of a file that was never written there: after a partial publication, with another output directory, and for private dot files, the job keeps its copy.
+Absence also must not be the result of a file that was never written there: for the paths that a publication has diverted, with another output directory, and for private dot files, the job keeps its copy.
+
+At first any warning ended the comparison for the rest of the job, even one about a file that the job could not remove. The job's record now has the diverted paths, shortened to 4 KiB, and the newest publication that had one.
+
+A file that a rank has locked or open for writing is not compared. Dropping the copy would send later writes to an inode without a name, and give a second locker another inode. Turning the inode into a base link
+in place is right only for an edit in place, and would reuse version numbers by which clients cache blocks. Neither was built: `directory/open-published-file-ignores-host-change`.
 
 A shared log is superseded whenever another job appends. The job's next append then starts a new tail, which the file's record would take for a replay, and it would truncate the earlier lines. So a tail has
 its offset among all the job's tails at that path. A resume can go back to the previous tail; the record has that one's hash, and the transfer skips it.

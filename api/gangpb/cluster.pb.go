@@ -116,6 +116,7 @@ type ClientPublication struct {
 	FileCount         uint64   `protobuf:"varint,5,opt,name=file_count,json=fileCount" json:"file_count,omitempty"`
 	SizeBytes         uint64   `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
 	Warnings          []string `protobuf:"bytes,7,rep,name=warnings" json:"warnings,omitempty"`
+	UnwrittenPaths    [][]byte `protobuf:"bytes,8,rep,name=unwritten_paths,json=unwrittenPaths" json:"unwritten_paths,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -195,6 +196,13 @@ func (x *ClientPublication) GetSizeBytes() uint64 {
 func (x *ClientPublication) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *ClientPublication) GetUnwrittenPaths() [][]byte {
+	if x != nil {
+		return x.UnwrittenPaths
 	}
 	return nil
 }
@@ -1215,7 +1223,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\x03 \x01(\bR\tisPartial\x123\n" +
 	"\x16is_in_output_directory\x18\x04 \x01(\bR\x13isInOutputDirectory\x12=\n" +
-	"\vpublication\x18\x98\x02 \x01(\v2\x1a.gang.v1.ClientPublicationR\vpublication\"\xb7\x02\n" +
+	"\vpublication\x18\x98\x02 \x01(\v2\x1a.gang.v1.ClientPublicationR\vpublication\"\xe0\x02\n" +
 	"\x11ClientPublication\x12=\n" +
 	"\frequeue_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\x125\n" +
 	"\bcut_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\x12-\n" +
@@ -1225,7 +1233,8 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"file_count\x18\x05 \x01(\x04R\tfileCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1a\n" +
-	"\bwarnings\x18\a \x03(\tR\bwarnings\"U\n" +
+	"\bwarnings\x18\a \x03(\tR\bwarnings\x12'\n" +
+	"\x0funwritten_paths\x18\b \x03(\fR\x0eunwrittenPaths\"U\n" +
 	"\x19ListRelatedOutputsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12&\n" +
 	"\x0fawaited_job_ids\x18\x02 \x03(\tR\rawaitedJobIds\"{\n" +

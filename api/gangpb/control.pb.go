@@ -2312,8 +2312,10 @@ type DeliverOutputResponse struct {
 	// For a job that has not ended: Publication.sequence, and the path of the open file for which others wait, if any.
 	PublishedSequence uint64 `protobuf:"varint,5,opt,name=published_sequence,json=publishedSequence" json:"published_sequence,omitempty"`
 	BlockingPath      string `protobuf:"bytes,6,opt,name=blocking_path,json=blockingPath" json:"blocking_path,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Publication.unwritten_paths for this transfer.
+	UnwrittenPaths [][]byte `protobuf:"bytes,7,rep,name=unwritten_paths,json=unwrittenPaths" json:"unwritten_paths,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeliverOutputResponse) Reset() {
@@ -2386,6 +2388,13 @@ func (x *DeliverOutputResponse) GetBlockingPath() string {
 		return x.BlockingPath
 	}
 	return ""
+}
+
+func (x *DeliverOutputResponse) GetUnwrittenPaths() [][]byte {
+	if x != nil {
+		return x.UnwrittenPaths
+	}
+	return nil
 }
 
 var File_api_gangpb_control_proto protoreflect.FileDescriptor
@@ -2601,7 +2610,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12=\n" +
 	"\x13unwritten_ancestors\x18\x02 \x03(\v2\f.gang.v1.JobR\x12unwrittenAncestors\x120\n" +
 	"\x14publishes_open_files\x18\x03 \x01(\bR\x12publishesOpenFiles\x12-\n" +
-	"\x12discards_originals\x18\x04 \x01(\bR\x11discardsOriginals\"\xe4\x01\n" +
+	"\x12discards_originals\x18\x04 \x01(\bR\x11discardsOriginals\"\x8d\x02\n" +
 	"\x15DeliverOutputResponse\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1d\n" +
@@ -2611,7 +2620,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12-\n" +
 	"\x12published_sequence\x18\x05 \x01(\x04R\x11publishedSequence\x12#\n" +
-	"\rblocking_path\x18\x06 \x01(\tR\fblockingPath*\x85\x01\n" +
+	"\rblocking_path\x18\x06 \x01(\tR\fblockingPath\x12'\n" +
+	"\x0funwritten_paths\x18\a \x03(\fR\x0eunwrittenPaths*\x85\x01\n" +
 	"\fContinuation\x12\x14\n" +
 	"\x10CONTINUATION_RUN\x10\x00\x12\x18\n" +
 	"\x14CONTINUATION_SUSPEND\x10\x01\x12\x18\n" +

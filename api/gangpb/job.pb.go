@@ -1018,10 +1018,13 @@ type Publication struct {
 	// Several hosts have failed at the newest attempt.
 	HasFailed bool `protobuf:"varint,7,opt,name=has_failed,json=hasFailed" json:"has_failed,omitempty"`
 	// As for the output, over all publications.
-	Warnings      []string `protobuf:"bytes,8,rep,name=warnings" json:"warnings,omitempty"`
-	IsPartial     bool     `protobuf:"varint,9,opt,name=is_partial,json=isPartial" json:"is_partial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings  []string `protobuf:"bytes,8,rep,name=warnings" json:"warnings,omitempty"`
+	IsPartial bool     `protobuf:"varint,9,opt,name=is_partial,json=isPartial" json:"is_partial,omitempty"`
+	// Up to unwritten_sequence, files at or below these paths of the job directory may be missing from their true paths. "." stands for all.
+	UnwrittenPaths    [][]byte `protobuf:"bytes,10,rep,name=unwritten_paths,json=unwrittenPaths" json:"unwritten_paths,omitempty"`
+	UnwrittenSequence uint64   `protobuf:"varint,11,opt,name=unwritten_sequence,json=unwrittenSequence" json:"unwritten_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
@@ -1115,6 +1118,20 @@ func (x *Publication) GetIsPartial() bool {
 		return x.IsPartial
 	}
 	return false
+}
+
+func (x *Publication) GetUnwrittenPaths() [][]byte {
+	if x != nil {
+		return x.UnwrittenPaths
+	}
+	return nil
+}
+
+func (x *Publication) GetUnwrittenSequence() uint64 {
+	if x != nil {
+		return x.UnwrittenSequence
+	}
+	return 0
 }
 
 type Ensemble struct {
@@ -3098,7 +3115,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\"\n" +
 	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\x12:\n" +
 	"\tcondition\x18\x03 \x01(\x0e2\x1c.gang.v1.DependencyConditionR\tcondition\x12\"\n" +
-	"\ris_order_only\x18\x04 \x01(\bR\visOrderOnly\"\xc7\x02\n" +
+	"\ris_order_only\x18\x04 \x01(\bR\visOrderOnly\"\x9f\x03\n" +
 	"\vPublication\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\x04R\fcheckpointId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
@@ -3110,7 +3127,10 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"has_failed\x18\a \x01(\bR\thasFailed\x12\x1a\n" +
 	"\bwarnings\x18\b \x03(\tR\bwarnings\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\t \x01(\bR\tisPartial\"Q\n" +
+	"is_partial\x18\t \x01(\bR\tisPartial\x12'\n" +
+	"\x0funwritten_paths\x18\n" +
+	" \x03(\fR\x0eunwrittenPaths\x12-\n" +
+	"\x12unwritten_sequence\x18\v \x01(\x04R\x11unwrittenSequence\"Q\n" +
 	"\bEnsemble\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +

@@ -95,7 +95,7 @@ func (d *deliverer) confirmClientPublication(j *job, checkpointID uint64, writte
 		checkpoint := &gangpb.Checkpoint{Id: checkpointID, CutTime: written.GetCutTime(), CommitTime: j.GetCheckpoint().GetCommitTime()}
 		d.recordPublication(j, "", checkpoint, &gangpb.DeliverOutputResponse{
 			FileCount: written.GetFileCount(), SizeBytes: written.GetSizeBytes(), Warnings: written.GetWarnings(), IsPartial: len(written.GetWarnings()) > 0,
-			PublishedSequence: written.GetPublishedSequence(), BlockingPath: written.GetBlockingPath(),
+			PublishedSequence: written.GetPublishedSequence(), BlockingPath: written.GetBlockingPath(), UnwrittenPaths: written.GetUnwrittenPaths(),
 		})
 	}
 }
@@ -109,7 +109,11 @@ func (d *deliverer) recordPublication(j *job, hostName string, checkpoint *gangp
 	j.publication = publicationTask{}
 	j.Publication = &gangpb.Publication{
 		CheckpointId: checkpoint.GetId(), Sequence: written.GetPublishedSequence(), IsPartial: previous.GetIsPartial() || written.GetIsPartial(),
-		Warnings: mergeWarnings(previous.GetWarnings(), written.GetWarnings()),
+		Warnings:       mergeWarnings(previous.GetWarnings(), written.GetWarnings()),
+		UnwrittenPaths: dirformat.CoverPaths(slices.Concat(previous.GetUnwrittenPaths(), written.GetUnwrittenPaths())), UnwrittenSequence: previous.GetUnwrittenSequence(),
+	}
+	if len(written.GetUnwrittenPaths()) > 0 {
+		j.Publication.UnwrittenSequence = written.GetPublishedSequence()
 	}
 	if blockingPath := written.GetBlockingPath(); blockingPath != "" {
 		j.Publication.Reason = truncateText(fmt.Sprintf("later files wait for %q, which the job has opened for writing again", blockingPath), maxReasonLength)

@@ -42,8 +42,11 @@ func (h *Host) RecordPublications(records []*gangpb.Job) {
 // applyPublicationLocked tells the job directory, if it is open, what record and publishedJob say is published.
 func (j *job) applyPublicationLocked(record *gangpb.Job) {
 	if j.shared != nil {
-		first, second := record.GetPublication(), j.publishedJob.GetPublication()
-		j.shared.files.RecordPublication(max(first.GetSequence(), second.GetSequence()), first.GetIsPartial() || second.GetIsPartial())
+		newest := record.GetPublication()
+		if other := j.publishedJob.GetPublication(); other.GetSequence() > newest.GetSequence() {
+			newest = other
+		}
+		j.shared.files.RecordPublication(newest.GetSequence(), jobfs.UnwrittenVersions{Paths: newest.GetUnwrittenPaths(), Sequence: newest.GetUnwrittenSequence()})
 	}
 }
 

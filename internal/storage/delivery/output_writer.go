@@ -45,7 +45,7 @@ func runOutputWriter([]string) error {
 	} else if err != nil {
 		return err
 	}
-	response := &gangpb.DeliverOutputResponse{FileCount: uint64(summary.WrittenFileCount), SizeBytes: summary.WrittenBytes, IsPartial: summary.IsPartial}
+	response := &gangpb.DeliverOutputResponse{FileCount: uint64(summary.WrittenFileCount), SizeBytes: summary.WrittenBytes, IsPartial: summary.IsPartial, UnwrittenPaths: summary.UnwrittenPaths}
 	for _, warning := range summary.Warnings {
 		response.Warnings = append(response.Warnings, strings.ToValidUTF8(warning, "?"))
 	}

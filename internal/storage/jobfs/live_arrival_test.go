@@ -77,9 +77,26 @@ func TestUnpublishedVersionStaysTheJobs(t *testing.T) {
 
 	// A partial publication may have left any file out.
 	j.Checkpoint(j.mounts...)
-	j.server.RecordPublication(j.sequence+1000, true)
+	j.server.RecordPublication(j.sequence+1000, UnwrittenVersions{[][]byte{[]byte(".")}, j.sequence + 1000})
 	j.waitForRecalls()
 	ExpectEqual(t, "the files after a partial publication", j.mounts[1].RunScript(t, "cat rewritten moved"), "second first")
+}
+
+func TestPartialPublicationLeavesOnlyItsUnwrittenFilesToTheJob(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	mount := j.mounts[0]
+	mount.RunScript(t, "echo job | tee diverted written")
+	RunOnHost(j.WorkingDirectory, "mkdir diverted")
+	j.expectedWarningCount = 1
+	j.publish(Publication{})
+	j.waitForRecalls()
+	RunOnHost(j.WorkingDirectory, "rmdir diverted; echo user >written")
+	ExpectEqual(t, "the files after the partial publication", mount.RunScript(t, "cat diverted written; echo again | tee diverted >later"), "job user")
+	j.expectedWarningCount = 0
+	j.publish(Publication{})
+	j.waitForRecalls()
+	RunOnHost(j.WorkingDirectory, "echo user | tee diverted later")
+	ExpectEqual(t, "the files after the next one", mount.RunScript(t, "cat diverted later"), "user user")
 }
 
 func TestFileInASeparateOutputStaysTheJobs(t *testing.T) {

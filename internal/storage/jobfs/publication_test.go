@@ -21,11 +21,13 @@ import (
 // publishingJob has a live working directory, to which it publishes.
 type publishingJob struct {
 	*TestJob
-	t                 *testing.T
-	mounts            []TestMount
-	sequence          uint64
-	result            PublicationResult
-	keepsOutputBefore time.Time
+	t                    *testing.T
+	mounts               []TestMount
+	sequence             uint64
+	result               PublicationResult
+	keepsOutputBefore    time.Time
+	unwritten            UnwrittenVersions
+	expectedWarningCount int
 }
 
 func startPublishingJob(t *testing.T, files map[string]string, paths PublishedPaths) *publishingJob {
@@ -37,7 +39,7 @@ func startPublishingJob(t *testing.T, files map[string]string, paths PublishedPa
 
 func (j *publishingJob) restartMounts() {
 	j.Restart()
-	j.server.RecordPublication(j.sequence, false)
+	j.server.RecordPublication(j.sequence, j.unwritten)
 	j.mounts = []TestMount{j.Mount(0, 0), j.Mount(1, 1)}
 }
 
@@ -57,11 +59,15 @@ func (j *publishingJob) publish(publication Publication) string {
 		}
 	}
 	options := transfer.ApplyOptions{WorkingDirectory: j.WorkingDirectory, HasLiveWorkingDirectory: true, IsFinal: publication.IsFinal, KeepsOutputBefore: j.keepsOutputBefore}
-	if summary := Must(lease.ApplyChanges(context.Background(), &stream, options)); len(summary.Warnings) > 0 {
-		j.t.Errorf("warnings: %q", summary.Warnings)
+	summary := Must(lease.ApplyChanges(context.Background(), &stream, options))
+	if len(summary.Warnings) != j.expectedWarningCount {
+		j.t.Errorf("warnings %q, expected %d", summary.Warnings, j.expectedWarningCount)
+	}
+	if len(summary.UnwrittenPaths) > 0 {
+		j.unwritten = UnwrittenVersions{summary.UnwrittenPaths, publication.Result.Sequence}
 	}
 	j.sequence, j.result = publication.Result.Sequence, publication.Result
-	j.server.RecordPublication(j.sequence, false)
+	j.server.RecordPublication(j.sequence, j.unwritten)
 	return strings.Join(names, " ")
 }
 

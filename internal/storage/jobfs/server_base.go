@@ -35,7 +35,7 @@ type baseResult struct {
 	sequence uint64
 	// base is that of the inode at the start. A rename replaces it.
 	base *baseState
-	// publication is publicationState.complete at the start.
+	// publication is publicationState.published at the start.
 	publication uint64
 	isDone      bool
 	// isApplied is set once the tree has the result.
@@ -95,7 +95,7 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 		c.base.byQuery = map[baseQuery]*baseResult{}
 	}
 	s.lastBaseSequence++
-	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.Base, publication: s.publication.complete}, query.node.Base.getPath(), query.node.Base.file
+	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.Base, publication: s.publication.published}, query.node.Base.getPath(), query.node.Base.file
 	c.base.byQuery[query] = result
 	c.base.pendingCount++
 	whiteouts := query.listDirectoryWhiteouts()

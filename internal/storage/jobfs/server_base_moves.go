@@ -46,7 +46,7 @@ func (n *Inode) isSameDirectory(status *livebase.Status) bool {
 
 // identifyDirectories examines directories into which a publication has written, so that the server recognizes them after a rename.
 func (s *Server) identifyDirectories(directories map[*Inode]*baseState) {
-	publication := s.publication.complete
+	publication := s.publication.published
 	for node, base := range directories {
 		truePath := base.getPath()
 		go func() {

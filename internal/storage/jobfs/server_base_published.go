@@ -23,7 +23,7 @@ func (n *Inode) isPublishedVersion() bool {
 
 // findPublishedSequence returns the sequence of the version of entry if a publication has written that to the base, or 0.
 func (s *Server) findPublishedSequence(entry *Link) uint64 {
-	node, published, paths := entry.Child, s.publication.complete, s.config.PublishedPaths
+	node, published, paths := entry.Child, s.publication.published, s.config.PublishedPaths
 	if entry.Parent.Base == nil || entry.isBase || !dirformat.IsRegular(node.Mode) && !dirformat.IsSymlink(node.Mode) || node.Mode&dirformat.ModeUnreadable != 0 {
 		return 0
 	}
@@ -40,10 +40,13 @@ func (s *Server) findPublishedSequence(entry *Link) uint64 {
 		len(jobPath) > dirformat.MaxPathLength || strings.HasPrefix(jobPath, dirformat.PartialPutPrefix) {
 		return 0
 	}
+	if unwritten := s.publication.unwritten; sequence <= unwritten.Sequence && dirformat.IsCovered(unwritten.Paths, jobPath) {
+		return 0
+	}
 	return sequence
 }
 
-// watchPublishedFiles follows a complete publication. It recalls the leases on the new files, so that their lookups reach the server.
+// watchPublishedFiles follows a publication. It recalls the leases on the new files, so that their lookups reach the server.
 func (s *Server) watchPublishedFiles() {
 	if !s.tree.HasLiveBase {
 		return
@@ -51,7 +54,7 @@ func (s *Server) watchPublishedFiles() {
 	directories := map[*Inode]*baseState{}
 	for _, node := range s.tree.Inodes {
 		if !node.isPublishedVersion() && slices.ContainsFunc(node.Links, func(entry *Link) bool { return s.findPublishedSequence(entry) > 0 }) {
-			node.getSharing().publishedSequence = s.publication.complete
+			node.getSharing().publishedSequence = s.publication.published
 			recallLeases(node, func(*session, heldLease) bool { return true })
 			for directory := node.getParent(); directory.Base != nil && directories[directory] == nil; directory = directory.getParent() {
 				directories[directory] = directory.Base

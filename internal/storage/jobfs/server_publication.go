@@ -81,8 +81,9 @@ type publicationState struct {
 	// publishable is that of the newest snapshot whose cut was not aborted, and previousPublishable that of the one before.
 	// A cut can be aborted after its snapshot has been accepted.
 	publishable, previousPublishable uint64
-	// complete is the highest value of published up to which no change was left out.
-	published, complete uint64
+	published                        uint64
+	// unwritten has the versions that publications have left out.
+	unwritten UnwrittenVersions
 	// awaited is the highest that a caller of WaitForPublication has needed.
 	awaited uint64
 	// advanced is closed and replaced when published rises.
@@ -287,16 +288,20 @@ func (s *Server) RecordAbortedCut() {
 	s.publication.publishable = s.publication.previousPublishable
 }
 
-// RecordPublication takes the Sequence of the job's newest PublicationResult. isPartial means that a publication has not written some change at its path.
-func (s *Server) RecordPublication(sequence uint64, isPartial bool) {
+// UnwrittenVersions has the files that the result of dirformat.CoverPaths covers, as far as they were complete at Sequence.
+type UnwrittenVersions struct {
+	Paths    [][]byte
+	Sequence uint64
+}
+
+// RecordPublication takes the Sequence of the job's newest PublicationResult, and what any publication may not have written at its path.
+func (s *Server) RecordPublication(sequence uint64, unwritten UnwrittenVersions) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p := &s.publication; sequence > p.published {
 		close(p.advanced)
-		if p.published, p.advanced = sequence, make(chan struct{}); !isPartial {
-			p.complete = sequence
-			s.watchPublishedFiles()
-		}
+		p.published, p.unwritten, p.advanced = sequence, unwritten, make(chan struct{})
+		s.watchPublishedFiles()
 	}
 }
 

@@ -39,7 +39,7 @@ type baseState struct {
 	changeTime int64
 	// file is set while a rank has the inode open, so that the host cannot take it away.
 	file *os.File
-	// seenPublication is publicationState.complete at the start of the newest examination that found a directory at its path.
+	// seenPublication is publicationState.published at the start of the newest examination that found a directory at its path.
 	seenPublication uint64
 	// waiters are executed again when the opening or copying that isBusy announces has ended.
 	isBusy  bool

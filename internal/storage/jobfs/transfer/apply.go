@@ -37,6 +37,8 @@ type Summary struct {
 	Warnings []string
 	// IsPartial means that some change of the job is missing from its path. A backup alone does not set it.
 	IsPartial bool
+	// UnwrittenPaths is the result of dirformat.CoverPaths for the listed files that are not at their paths.
+	UnwrittenPaths [][]byte
 }
 
 // ApplyChanges applies the stream of ExportChanges to the lease's directory.
@@ -127,6 +129,7 @@ func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options App
 	if err != nil {
 		return a.summary, fmt.Errorf("write output directory %s: %w", l.root.top.Name(), err)
 	}
+	a.summary.UnwrittenPaths = dirformat.CoverPaths(a.summary.UnwrittenPaths)
 	return a.summary, nil
 }
 
@@ -295,7 +298,11 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	if dirformat.IsDirectory(entry.Mode) {
 		return a.writeDirectory(entry, localPath, existing)
 	}
-	if existing != nil && a.keepNewerOutput(localPath, existing) {
+	keepsExisting := existing != nil && a.keepNewerOutput(localPath, existing)
+	if jobPath, isOutside := dirformat.ReplacePathPrefix(getJobPath(string(entry.Path)), outsideDirectory, dirformat.RootsDirectory); isOutside || keepsExisting || localPath != string(entry.Path) {
+		a.summary.UnwrittenPaths = append(a.summary.UnwrittenPaths, []byte(jobPath))
+	}
+	if keepsExisting {
 		return a.discardContents(entry)
 	}
 	if isWritten, err := a.appendEntry(entry, localPath, existing); isWritten {

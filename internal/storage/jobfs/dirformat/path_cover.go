@@ -1,0 +1,39 @@
+package dirformat
+
+import (
+	"bytes"
+	"slices"
+)
+
+// maxCoverBytes bounds the paths of a cover, which is part of a job's record.
+const maxCoverBytes = 4096
+
+// CoverPaths returns a short, sorted list of job paths such that each of jobPaths is at or below one of them. It shortens the deepest paths until the list fits.
+func CoverPaths(jobPaths [][]byte) [][]byte {
+	for jobPaths = slices.Clone(jobPaths); ; {
+		slices.SortFunc(jobPaths, bytes.Compare)
+		jobPaths = slices.CompactFunc(jobPaths, bytes.Equal)
+		byteCount, maxDepth := 0, 0
+		for _, jobPath := range jobPaths {
+			byteCount, maxDepth = byteCount+len(jobPath)+1, max(maxDepth, bytes.Count(jobPath, []byte("/")))
+		}
+		if byteCount <= maxCoverBytes {
+			return jobPaths
+		} else if maxDepth == 0 {
+			return [][]byte{[]byte(".")}
+		}
+		for index, jobPath := range jobPaths {
+			if bytes.Count(jobPath, []byte("/")) == maxDepth {
+				jobPaths[index] = jobPath[:bytes.LastIndexByte(jobPath, '/')]
+			}
+		}
+	}
+}
+
+// IsCovered reports whether jobPath is at or below a path of cover. "." covers the other roots too.
+func IsCovered(cover [][]byte, jobPath string) bool {
+	return slices.ContainsFunc(cover, func(top []byte) bool {
+		_, isBelow := ReplacePathPrefix(jobPath, string(top), "")
+		return isBelow || string(top) == "."
+	})
+}
