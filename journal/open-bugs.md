@@ -8,8 +8,12 @@ The README's known issues give the trigger, effect and test of each expected fai
 |---|---|
 | An uploaded root, or a run directory outside a live base, that the host replaces | Its mount point is the host's own directory entry, so the mount detaches. That is detected, and the job restarts: [roots](roots.md) |
 | `pipe-keeps-rolled-back-number` | A pipe cannot be both prompt and exact. The exact default was built, and stalled programs that wait for a line: [the options](redirected-output.md#the-default-for-a-pipe) |
+| `open-published-file-ignores-host-change` | The job's descriptors and locks belong to its copy: [the options](live-base.md#published-files) |
+| `unmarked-empty-directory-stays-hidden` | Nothing tells it from one that the job's own transfer has created: [the options](live-base.md#a-directory-that-the-job-has-removed) |
+| `outside-hard-link-stays-old`, `late-rename-splits-directory` | The first needs [a write outside the roots](live-base.md#hard-links). For the second, a search at the job's end would still miss a rename between that and the transfer. A warning names each |
+| `host-named-pipe-is-readable` | [No mount flag or Landlock right tells a pipe from a file](live-base.md#what-linux-does-not-allow) |
 | Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
-| [static-blocked-vfork-fails-job](blocked-vfork.md), `held-named-pipe-fails-job` | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
+| [static-blocked-vfork-fails-job](blocked-vfork.md), `held-named-pipe-fails-job` | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work. inotify would show a write, but not a `read` that returns 0 because the writer is in another VM, so a success could hide a false end of file |
 | A reset of a stream between ranks restarts the job | Linux discards its unsent bytes: [resumable connections](resumable-connections.md) |
 | A host that falls silent between a move's commit and `Place` restarts the job | [The source outlives its assignment by 5 s](suspicion-and-eviction.md#still-a-rollback). `TestOutageInEachStepOfAnOperation` asserts the restart |
 

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -46,6 +47,21 @@ func TestCommitsGoOnWhileACheckpointIsPublished(t *testing.T) {
 	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{}})
 	if summary := h.getSummary(job); !summary.GetHasUnwrittenOutput() {
 		t.Errorf("the summary is %v, expected the conflict of the earlier publication", summary)
+	}
+}
+
+func TestUnwrittenPathsOutlastLaterPublicationsAndAFailover(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.run(newPublishingSpec())
+	for index, paths := range [][][]byte{{[]byte("second")}, {[]byte("first")}, nil} {
+		call, _ := h.expectDelivery(uint64(index+1), uint64(index))
+		h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: uint64(index + 1), UnwrittenPaths: paths}})
+		job = h.commit(job)
+	}
+	h.failOver()
+	publication := h.getJob(job.GetId()).GetPublication()
+	if actual, expected := fmt.Sprintf("%s %d", publication.GetUnwrittenPaths(), publication.GetUnwrittenSequence()), "[first second] 2"; actual != expected {
+		t.Errorf("the unwritten paths and their sequence are %s, expected %s", actual, expected)
 	}
 }
 
