@@ -1,6 +1,6 @@
 # An absolute timer fired late
 
-Found by an independent test of known limits (model-labelled). It was late by the length of a suspension (K21).
+Found by an independent test of known limits (model-labelled). It was late by the length of a suspension.
 
 Cause: all timers were restored with the time that remained.
 

@@ -1,4 +1,4 @@
-# A crash in a write-back loses inputs (K2)
+# A crash in a write-back loses inputs
 
 Found by an independent test of earlier leads (model-labelled). Hundreds of the user's inputs stayed absent after the resume.
 

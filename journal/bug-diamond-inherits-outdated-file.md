@@ -1,4 +1,4 @@
-# A diamond inherits an outdated file (K17)
+# A diamond inherits an outdated file
 
 Found by an independent test of earlier leads (model-labelled). After `mv` in one branch, the joining job saw the replaced version.
 

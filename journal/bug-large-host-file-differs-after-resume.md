@@ -1,6 +1,6 @@
 # large-host-file-differs-after-resume
 
-Found by an independent test of the product (model-labelled). A resumed rank read on in another version of a file of 5 GiB (K12).
+Found by an independent test of the product (model-labelled). A resumed rank read on in another version of a file of 5 GiB.
 
 Cause: Files above 4 GiB had no digest, only samples, a size and a time.
 

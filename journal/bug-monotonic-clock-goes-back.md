@@ -1,6 +1,6 @@
 # The monotonic clock went back
 
-Found by an independent test of known limits (model-labelled). It stepped back by seconds after a resume (K20).
+Found by an independent test of known limits (model-labelled). It stepped back by seconds after a resume.
 
 Cause: a thread that a signal handler had interrupted in the vDSO added the new time namespace's offset to a reading from before the cut.
 

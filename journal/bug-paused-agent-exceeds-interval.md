@@ -1,6 +1,6 @@
 # paused-agent-exceeds-interval
 
-Found by an independent test of earlier leads (model-labelled). The rank of a paused agent ran for 36 s with an interval of 10 s (K56).
+Found by an independent test of earlier leads (model-labelled). The rank of a paused agent ran for 36 s with an interval of 10 s.
 
 Cause: only the agent froze its ranks.
 

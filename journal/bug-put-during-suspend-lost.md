@@ -1,6 +1,6 @@
 # `gang put` confirmed a file that was lost
 
-Found by an independent fault campaign (model-labelled). The job was saving its checkpoint for a suspension (K79).
+Found by an independent fault campaign (model-labelled). The job was saving its checkpoint for a suspension.
 
 Cause: the client took a refused checkpoint for the end of the job.
 

@@ -1,7 +1,7 @@
 # restart-omits-missing-mount
 
 Found by an independent test of the product (model-labelled). After a restart on a host without a mounted directory, one rank ran with default
-settings (K82).
+settings.
 
 Cause: A restart omitted any directory from which the checkpoint had one file.
 

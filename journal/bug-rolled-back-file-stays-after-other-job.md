@@ -1,4 +1,4 @@
-# A rolled-back file stays (also K81)
+# A rolled-back file stays
 
 Found by an independent test of the clients (model-labelled). Another job's output between the stop and the resume kept a stale restart file in place.
 

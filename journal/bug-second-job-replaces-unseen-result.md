@@ -1,4 +1,4 @@
-# A second job replaces an unseen result (K5)
+# A second job replaces an unseen result
 
 Found by an independent test of earlier leads (model-labelled). A result that nobody had waited for was overwritten without a backup.
 

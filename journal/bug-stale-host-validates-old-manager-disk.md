@@ -1,6 +1,6 @@
 # Old manager disks passed as current, and hosts deleted jobs
 
-Found by an independent test of earlier leads (model-labelled). It took a first host that knew nothing newer, three old disks, or a snapshot a few seconds old (K4).
+Found by an independent test of earlier leads (model-labelled). It took a first host that knew nothing newer, three old disks, or a snapshot a few seconds old.
 
 Cause: a manager's own writes lifted its revision above that which hosts remembered; several managers ignored the hosts; hosts saved revisions only every 5 s; and a host deleted every job that the leader did not know.
 

@@ -1,7 +1,6 @@
 # touched-host-file-loses-its-copy
 
-Found by an independent test of the product (model-labelled). After a `touch` and a later replacement, one descriptor read two versions of a file
-(K13).
+Found by an independent test of the product (model-labelled). After a `touch` and a later replacement, one descriptor read two versions of a file.
 
 Cause: Any change of the modification time dropped the checkpoint's copy, and the file was reopened without a comparison.
 

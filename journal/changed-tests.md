@@ -140,3 +140,18 @@ A fifth pass (model-labelled) read the changes from d973bef to 3c757125. It ran 
 | Its "restart after a short pause" | The pause lasts until the restart, or 2.5 s, instead of 0.8 s | Stricter for the unmodified build. The campaign keeps its pause of 0.8 s |
 | The faults "cluster power loss" and "quorum loss, then a crash" | They end when a leader lists all hosts as ready, not before the nodes start | The test was wrong: it allowed a restart only within 5 s, which included the nodes' start and an election. Those 5 s now count from the moment at which a restart is possible. The set of jobs that may restart is the same |
 | `TestSchedules` | Reports exactly the first five failed schedules | Stricter for the broken builds, which further failures on other CPUs could satisfy |
+
+A sixth pass (model-labelled) read the changes from f933ef9f to a0890b84, and ran no test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestBrokenBuilds` | The gates | As strict for the defects: each must still break the same promise. **The workload of the unmodified build changed**: most of its cuts meet ranks that wait at a gate, with messages in flight. The campaign covers the others |
+| Its "job directory not rolled back" | The defect waits for about 20 steps, or 3 s, instead of 0.3 s | The defect is now certain to have an effect. The comparison that finds it is the same |
+| Its "drop in-flight bytes" | Stops repeating once the job stands still for 4 s | As strict for the broken build. On a slow machine, the unmodified one may restart fewer than three times |
+| "cluster power loss", "quorum loss, then a crash" | End when all hosts are ready | The old window was wrong, since no job can restart without a leader. **Slightly looser**: a needless second restart goes unnoticed until 5 s after the last host is ready, and the nodes get a timeout of their own before the jobs' 90 s |
+| `TestSchedules`, `fillDisk` | The first five failures; the disk is full before the function returns | Stricter |
+| `TestPriorityOfAUserOrdersTheQueueButPreemptsNoOtherUser` | Lifts the default limit | As strict. It now tests the upgrade step, and another test the default |
+| The fault observer | A process in the commodity zone takes no slot | Needed for batch jobs. **Slightly looser**: nor would a rank that the product put there by mistake |
+| The fault checker's disk limit, the stepper, the simulation | Parameters and options for new workloads | As strict: the defaults, seeds and limits are the old ones |
+| `test/outbound`, `testcluster`, `guards/chain-input-exhausts-agent-memory`, the dashboard's narrow screens | Each wait has a timeout; shared functions | As strict. A wait that times out now fails the package |
+| `TestRefusalsNameTheCause`, `TestUnpublishedVersionStaysTheJobs`, the scheduler's tests, three reproducers in `directory` | Follow `scontrol requeue` and new signatures; are no longer expected to fail | As strict, or stricter |
