@@ -86,3 +86,8 @@ took 2,110-2,262 ms, against 2,067-2,356 ms. The reproducer's timer of 100 µs s
 `iconv_open`, NSS and the unwinder call the loader directly. Wrapping each of them would be a list without an end, and the debugger's hook `r_brk` runs only after the `fstat`.
 So the guest library patches the loader after all. It needs no symbol: it searches the code for `mov $NUMBER, %eax; syscall`, and replaces the move with a jump to a stub that repeats the
 call after `EINTR`. glibc 2.36 has one such site for `stat` and one for `mmap`. If either is not found, `dlopen` requests supervision as before.
+
+## Opens with `O_DIRECT`
+
+These are notified too, and the library did not wrap `open`, so a handler for `SIGTERM` without `SA_RESTART` made them fail with `EINTR`. glibc never passes the flag itself, so exported
+wrappers suffice, and `open` keeps its cancellation point and any other preloaded wrapper. `leads/direct-open-gets-eintr` failed in 5 of 5 runs before, and passed 20 of 20.

@@ -74,6 +74,7 @@ __attribute__((constructor)) static void resolve_fcntl(void) { next_fcntl = find
 EXPORT int fcntl(int descriptor, int command, ...) {
   struct flock *lock = READ_VARIADIC_POINTER(command);
   if (is_lock_command(command)) return convert_to_errno(control_lock(descriptor, command, lock, true));
+  if (command == F_SETFL && (long)lock & O_DIRECT) return syscall(SYS_fcntl, descriptor, command, lock);  // It is notified.
   return next_fcntl ? next_fcntl(descriptor, command, lock) : convert_to_errno(call_kernel(SYS_fcntl, descriptor, command, (long)lock, 0, 0, 0));
 }
 

@@ -51,6 +51,12 @@ static bool must_repeat(long number, int first_argument) {
   }
 }
 
+// Reports whether a call is notified because it may set O_DIRECT. Every openat2 is, since seccomp cannot read its flags.
+static bool may_set_direct_flag(long number, const long arguments[3]) {
+  bool has_flags_third = number == SYS_openat || (number == SYS_fcntl && (int)arguments[1] == F_SETFL);
+  return number == SYS_openat2 || (number == SYS_open && arguments[1] & O_DIRECT) || (has_flags_third && arguments[2] & O_DIRECT);
+}
+
 static _Atomic bool has_freed_pages;
 
 // The agent completes a call that fails across mappings which its dirty tracking keeps apart, and
@@ -81,7 +87,7 @@ EXPORT long syscall(long number, ...) {
   if (is_rename && (result = invoke_syscall(number, arguments, TRANSLATED_CALL_MARK)) != -EXDEV) return convert_to_errno(result);
   do {
     result = call_kernel(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
-  } while (result == -EINTR && must_repeat(number, arguments[0]));
+  } while (result == -EINTR && (must_repeat(number, arguments[0]) || may_set_direct_flag(number, arguments)));
   return result == -EINTR && number == SYS_connect ? repeat_connect(arguments[0], (void *)arguments[1], arguments[2]) : convert_to_errno(result);
 }
 
