@@ -67,6 +67,7 @@ func Open(path string) (c *Client, err error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	c.leader.SetRetryTimeout(leaderTimeout)
+	c.followManagers()
 	c.ClusterClient = gangpb.NewClusterClient(jobCallConn{c.leader})
 	c.Membership = gangpb.NewMembershipClient(c.leader)
 	c.agents = transport.NewPool(c.credentials)
@@ -98,9 +99,9 @@ func (c *Client) GetConfigPath() string {
 	return c.path
 }
 
-// GetManagers returns the addresses of the managers.
+// GetManagers returns the addresses of the managers, as they were last announced or else configured.
 func (c *Client) GetManagers() []string {
-	return c.config.Managers
+	return c.leader.GetManagers()
 }
 
 // GetDataDirectory returns the data directory on this machine that issued the configuration, or "".

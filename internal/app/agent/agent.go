@@ -66,6 +66,7 @@ type agent struct {
 	diskReserveBytes uint64
 	transferMemory   transferMemory
 	witness          *witness.Host
+	leader           *transport.LeaderConn
 	health           healthMonitor
 	stop             stopState
 	reportReady      func()
@@ -163,7 +164,8 @@ func (a *agent) openNetwork() (err error) {
 	}
 	leader.SetFailureTimeout(a.failureTimeout.Get)
 	a.control, a.cluster = gangpb.NewControlClient(leader), gangpb.NewClusterClient(leader)
-	a.witness = witness.OpenHost(a.getPath(witnessFileName), a.config.Logger)
+	a.witness, a.leader = witness.OpenHost(a.getPath(witnessFileName), a.config.Logger), leader
+	leader.SetManagers(a.witness.ListManagerAddresses())
 	a.events = newEventPublisher(a.control, a.config.Logger)
 	a.onClose(func() { _ = leader.Close() })
 	return nil

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/base/retry"
 	"github.com/gang-cluster/gang/internal/base/timedcall"
+	"github.com/gang-cluster/gang/internal/control/witness"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
@@ -82,7 +84,10 @@ func (a *agent) runSession() error {
 			return errors.Join(context.Cause(ctx), err)
 		}
 		watchdog.RecordAnswer()
-		a.witness.Observe(directive.DiskRevisions)
+		if directive.DiskRevisions != nil {
+			a.witness.Observe(directive.DiskRevisions)
+			a.leader.SetManagers(a.witness.ListManagerAddresses())
+		}
 		if !directive.Unchanged {
 			if err := a.applyDirective(directive); err != nil {
 				return err
@@ -93,6 +98,11 @@ func (a *agent) runSession() error {
 		a.stop.hasSession.Store(true)
 		a.reportReady()
 	}
+}
+
+// ReadManagerAddresses returns the addresses that the managers have last announced to the agent with this data directory.
+func ReadManagerAddresses(dataDirectory string, logger *slog.Logger) []string {
+	return witness.OpenHost(filepath.Join(dataDirectory, witnessFileName), logger).ListManagerAddresses()
 }
 
 // getLeaderContactTime returns the Unix epoch before the first directive.

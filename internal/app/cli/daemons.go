@@ -29,7 +29,7 @@ func (a *application) newManagerCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&manager.ListenAddress, "listen", ":7400", "`address` for clients and agents")
-	flags.StringVar(&manager.AdvertiseHost, "advertise-host", "", "this manager's `host` in client.yaml (default: that of --listen, or the machine's name)")
+	flags.StringVar(&manager.AdvertiseHost, "advertise-host", "", "this manager's `host` for clients and agents (default: that of --listen, or the machine's name)")
 	flags.StringVar(&manager.PeerListenAddress, "peer-listen", ":7401", "`address` for the other managers")
 	flags.StringSliceVar(&manager.Peers, "peers", nil, "`NAME=HOST:PORT` of every manager's --peer-listen, this one's included")
 	flags.StringSliceVar(&manager.EtcdEndpoints, "etcd-endpoints", nil, "`URLs` of an external etcd to use instead of the embedded one")

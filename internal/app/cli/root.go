@@ -114,7 +114,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	addGroup("Slurm's commands:", a.newSlurmCommands()...)
 	addGroup("Local cluster:", a.newUpCommand(), a.newDownCommand(), a.newNoiseCommand())
 	addGroup("Operate a cluster:", append(a.newHostControlCommands(),
-		a.newManagerCommand(), a.newAgentCommand(), a.newTokenCommand(), a.newCredentialsCommand(), a.newLimitsCommand(), a.newBackupCommand(), a.newRestoreCommand(), a.newDoctorCommand())...)
+		a.newManagerCommand(), a.newManagersCommand(), a.newAgentCommand(), a.newTokenCommand(), a.newCredentialsCommand(), a.newLimitsCommand(), a.newBackupCommand(), a.newRestoreCommand(), a.newDoctorCommand())...)
 	root.AddCommand(a.newVersionCommand(), newNamespaceCommand())
 	return root
 }

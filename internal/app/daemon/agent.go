@@ -158,7 +158,7 @@ func (a *Agent) applyDefaults() (err error) {
 			"reserved_memory", a.ReservedMemory, "staging_memory", a.StagingMemory, "memory", config.Size(memoryBytes))
 	}
 	if a.AdvertiseHost == "" {
-		a.AdvertiseHost, err = findAdvertiseHost(a.ListenAddress, a.Managers)
+		a.AdvertiseHost, err = findAdvertiseHost(a.ListenAddress, slices.Concat(a.Managers, agent.ReadManagerAddresses(a.DataDirectory, a.Logger)))
 	}
 	return err
 }
@@ -224,6 +224,7 @@ func (a *Agent) requestRenewal(ctx context.Context, credentials *pki.Credentials
 		return nil, err
 	}
 	defer conn.Close()
+	conn.SetManagers(agent.ReadManagerAddresses(a.DataDirectory, a.Logger))
 	issued, err := gangpb.NewMembershipClient(conn).RenewCertificate(ctx, &gangpb.RenewCertificateRequest{SigningRequest: signingRequest})
 	return issued.GetCertificate(), err
 }

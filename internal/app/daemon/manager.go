@@ -112,6 +112,7 @@ func (m Manager) Run(ctx context.Context) error {
 			SharedPaths:          m.SharedPaths,
 			Metrics:              registry,
 			ListenAddress:        m.ListenAddress,
+			AdvertiseHost:        m.AdvertiseHost,
 			PeerListenAddress:    m.PeerListenAddress,
 			Peers:                peers,
 			EtcdEndpoints:        m.EtcdEndpoints,

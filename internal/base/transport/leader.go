@@ -9,9 +9,11 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/base/pki"
 )
 
@@ -26,12 +28,14 @@ var ErrNotLeader = status.Error(codes.Unavailable, "this manager is not the lead
 
 // LeaderConn is a gRPC connection to whichever manager leads. A unary call is repeated on the
 // next manager after UNAVAILABLE, so it must be idempotent. A stream is not repeated, but after
-// it fails with UNAVAILABLE the next call goes to another manager.
+// it fails with UNAVAILABLE the next call goes to another manager. It also uses the managers
+// that any of them announces.
 type LeaderConn struct {
-	managers []*managerConn
+	managers managerList
 	// The index in managers at which calls start.
-	current      atomic.Int32
-	retryTimeout time.Duration
+	current        atomic.Int32
+	retryTimeout   time.Duration
+	onLeaderAnswer func(announced []string)
 }
 
 // DialLeader returns a connection to the leader among addresses. It performs no I/O.
@@ -48,15 +52,37 @@ func newLeaderConn(addresses []string, dial dialFunc) (*LeaderConn, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no manager address")
 	}
-	c := &LeaderConn{}
-	for _, address := range addresses {
-		manager, err := newManagerConn(address, dial, len(addresses) > 1)
-		if err != nil {
-			return nil, errors.Join(err, c.Close())
-		}
-		c.managers = append(c.managers, manager)
+	c := &LeaderConn{managers: managerList{dial: dial, configured: addresses, getFailureTimeout: new(liveness.Timeout).Get}, onLeaderAnswer: func([]string) {}}
+	c.managers.conns.Store(new([]*managerConn))
+	if err := c.managers.setAddresses(nil); err != nil {
+		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
+}
+
+// SetManagers takes the managers' addresses as they were announced. With none, they are those of DialLeader again.
+// An announcement with a malformed address is ignored.
+func (c *LeaderConn) SetManagers(announced []string) {
+	_ = c.managers.setAddresses(announced)
+}
+
+// GetManagers returns the addresses of the newest announcement, or else those of DialLeader.
+func (c *LeaderConn) GetManagers() []string { return *c.managers.current.Load() }
+
+// OnLeaderAnswer has observe receive the announcement, which may be empty, of each unary call that succeeds. It must precede the first call.
+func (c *LeaderConn) OnLeaderAnswer(observe func(announced []string)) {
+	c.onLeaderAnswer = observe
+}
+
+// applyAnnouncement takes the lack of one only from the leader, where it follows a restore.
+func (c *LeaderConn) applyAnnouncement(trailer metadata.MD, isFromLeader bool) {
+	announced := trailer.Get(managersKey)
+	if isFromLeader || len(announced) > 0 {
+		c.SetManagers(announced)
+	}
+	if isFromLeader {
+		c.onLeaderAnswer(announced)
+	}
 }
 
 // SetRetryTimeout makes a call fail with UNAVAILABLE once timeout has passed since its first
@@ -68,19 +94,19 @@ func (c *LeaderConn) SetRetryTimeout(timeout time.Duration) {
 // SetFailureTimeout makes the connection leave a manager that is silent for half of getTimeout's
 // result. It must precede the first call.
 func (c *LeaderConn) SetFailureTimeout(getTimeout func() time.Duration) {
-	for _, manager := range c.managers {
-		manager.getFailureTimeout = getTimeout
-	}
+	c.managers.getFailureTimeout = getTimeout
 }
 
 // Invoke implements grpc.ClientConnInterface.
 func (c *LeaderConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	return c.repeatCall(ctx, func(index int) (bool, error) {
-		manager := c.managers[index]
+		manager := c.managers.getConns()[index]
 		manager.callCount.Add(1)
 		defer manager.callCount.Add(-1)
 		var server peer.Peer
-		err := manager.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&server))...)
+		var trailer metadata.MD
+		err := manager.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&server), grpc.Trailer(&trailer))...)
+		c.applyAnnouncement(trailer, err == nil)
 		return server.Addr != nil, err
 	})
 }
@@ -89,7 +115,7 @@ func (c *LeaderConn) Invoke(ctx context.Context, method string, request, reply a
 func (c *LeaderConn) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	var stream grpc.ClientStream
 	err := c.repeatCall(ctx, func(index int) (_ bool, err error) {
-		manager := c.managers[index]
+		manager := c.managers.getConns()[index]
 		onFinish := grpc.OnFinish(func(err error) {
 			if status.Code(err) == codes.Unavailable {
 				c.skipManager(index)
@@ -102,16 +128,15 @@ func (c *LeaderConn) NewStream(ctx context.Context, description *grpc.StreamDesc
 		}
 		return false, err
 	})
-	return stream, err
+	if err != nil {
+		return nil, err
+	}
+	return announcingStream{stream, c}, nil
 }
 
 // Close ends all calls.
 func (c *LeaderConn) Close() error {
-	var err error
-	for _, manager := range c.managers {
-		err = errors.Join(err, manager.conn.Close())
-	}
-	return err
+	return c.managers.close()
 }
 
 func (c *LeaderConn) repeatCall(ctx context.Context, call func(index int) (wasConnected bool, err error)) error {
@@ -121,7 +146,7 @@ func (c *LeaderConn) repeatCall(ctx context.Context, call func(index int) (wasCo
 	hasLeaderAnswered := false
 	delay := minRetryDelay
 	for attempt := 1; ; attempt++ {
-		index := int(c.current.Load())
+		index := c.selectManager()
 		startTime := time.Now()
 		wasConnected, err := call(index)
 		if err != nil && ctx.Err() != nil && lastFailure != nil {
@@ -138,7 +163,7 @@ func (c *LeaderConn) repeatCall(ctx context.Context, call func(index int) (wasCo
 		if attempt == 1 || wasConnected && time.Since(startTime) > maxRedirectionTime {
 			firstFailure = time.Now()
 		}
-		if attempt%len(c.managers) != 0 {
+		if attempt%len(c.managers.getConns()) != 0 {
 			continue
 		}
 		if hasLeaderAnswered = false; c.retryTimeout > 0 && time.Since(firstFailure) > c.retryTimeout {
@@ -152,7 +177,14 @@ func (c *LeaderConn) repeatCall(ctx context.Context, call func(index int) (wasCo
 	}
 }
 
+func (c *LeaderConn) selectManager() int {
+	start := c.current.Load()
+	index := c.managers.findUsable(int(start))
+	c.current.CompareAndSwap(start, int32(index))
+	return index
+}
+
 // skipManager moves past index, unless a concurrent call already has.
 func (c *LeaderConn) skipManager(index int) {
-	c.current.CompareAndSwap(int32(index), int32((index+1)%len(c.managers)))
+	c.current.CompareAndSwap(int32(index), int32((index+1)%len(c.managers.getConns())))
 }

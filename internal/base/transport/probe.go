@@ -24,22 +24,21 @@ const (
 // paused or unreachable peer, so a connection that has calls but receives nothing is probed, and
 // closed if it stays silent. Its calls then fail with UNAVAILABLE.
 type managerConn struct {
-	conn              *grpc.ClientConn
-	callCount         atomic.Int32
-	getFailureTimeout func() time.Duration
+	address   string
+	conn      *grpc.ClientConn
+	callCount atomic.Int32
+	list      *managerList
 }
 
-// newManagerConn probes only if hasAlternative: leaving the only manager gains nothing.
-func newManagerConn(address string, dial dialFunc, hasAlternative bool) (manager *managerConn, err error) {
-	manager = &managerConn{getFailureTimeout: new(liveness.Timeout).Get}
-	if !hasAlternative {
-		manager.conn, err = newClientConn(address, dial)
-		return manager, err
-	}
+func newManagerConn(address string, list *managerList) (manager *managerConn, err error) {
+	manager = &managerConn{address: address, list: list}
 	manager.conn, err = newClientConn(address, func(ctx context.Context, address string) (net.Conn, error) {
-		ctx, cancelDial := context.WithTimeout(ctx, manager.getProbeTimeout())
-		defer cancelDial()
-		conn, err := dial(ctx, address)
+		if manager.hasAlternative() {
+			var cancelDial func()
+			ctx, cancelDial = context.WithTimeout(ctx, manager.getProbeTimeout())
+			defer cancelDial()
+		}
+		conn, err := list.dial(ctx, address)
 		if err != nil {
 			return nil, err
 		}
@@ -51,8 +50,11 @@ func newManagerConn(address string, dial dialFunc, hasAlternative bool) (manager
 	return manager, err
 }
 
+// hasAlternative is false for the only manager, which is not probed: leaving it gains nothing.
+func (m *managerConn) hasAlternative() bool { return len(m.list.getConns()) > 1 }
+
 func (m *managerConn) getProbeTimeout() time.Duration {
-	return liveness.ComputeTimeouts(m.getFailureTimeout()).Suspicion
+	return liveness.ComputeTimeouts(m.list.getFailureTimeout()).Suspicion
 }
 
 func (m *managerConn) closeWhenSilent(ctx context.Context, conn *probedConn) {
@@ -63,7 +65,7 @@ func (m *managerConn) closeWhenSilent(ctx context.Context, conn *probedConn) {
 			return
 		case <-cadence.After(probeInterval):
 		}
-		if m.callCount.Load() == 0 || conn.readCount.Load() != readCount {
+		if !m.hasAlternative() || m.callCount.Load() == 0 || conn.readCount.Load() != readCount {
 			continue
 		}
 		if m.isProbeOverdue(ctx) && conn.readCount.Load() == readCount {

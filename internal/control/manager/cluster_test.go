@@ -31,6 +31,7 @@ const (
 type testCluster struct {
 	t            testing.TB
 	ctx          context.Context
+	directory    string
 	authority    *pki.Authority
 	managers     []*managerProcess
 	addresses    []string
@@ -45,33 +46,40 @@ func startCluster(t testing.TB, managerCount int) *testCluster {
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	c := &testCluster{t: t, ctx: ctx, authority: authority, slotsPerHost: 2}
+	c := &testCluster{t: t, ctx: ctx, directory: directory, authority: authority, slotsPerHost: 2}
 	peers := map[string]string{}
 	for index := range managerCount {
 		name := fmt.Sprintf("manager-%d", index)
 		if managerCount > 1 {
 			peers[name] = allocateAddress()
 		}
-		process := &managerProcess{t: t, config: processConfig{
-			Name:                 name,
-			DataDirectory:        filepath.Join(directory, name),
-			CredentialsDirectory: filepath.Join(directory, name+"-credentials"),
-			AuthorityDirectory:   filepath.Join(directory, "authority"),
-			Address:              allocateAddress(),
-			Peers:                peers,
-		}}
-		check(t, pkitest.IssueCredentials(t, authority, pki.RoleManager, name).Save(process.config.CredentialsDirectory))
-		t.Cleanup(func() {
-			process.kill()
-			if t.Failed() {
-				t.Logf("log of %s:\n%s", name, &process.log)
-			}
-		})
+		process := c.createManager(name, peers)
 		c.managers, c.addresses = append(c.managers, process), append(c.addresses, process.config.Address)
 	}
 	c.startManagers(c.managers...)
 	c.admin = gangpb.NewClusterClient(c.dial(pki.RoleAdmin, "admin"))
 	return c
+}
+
+// createManager does not start the manager, and does not tell clients or agents its address.
+func (c *testCluster) createManager(name string, peers map[string]string) *managerProcess {
+	t, directory := c.t, c.directory
+	process := &managerProcess{t: t, config: processConfig{
+		Name:                 name,
+		DataDirectory:        filepath.Join(directory, name),
+		CredentialsDirectory: filepath.Join(directory, name+"-credentials"),
+		AuthorityDirectory:   filepath.Join(directory, "authority"),
+		Address:              allocateAddress(),
+		Peers:                peers,
+	}}
+	check(t, pkitest.IssueCredentials(t, c.authority, pki.RoleManager, name).Save(process.config.CredentialsDirectory))
+	t.Cleanup(func() {
+		process.kill()
+		if t.Failed() {
+			t.Logf("log of %s:\n%s", name, &process.log)
+		}
+	})
+	return process
 }
 
 func (c *testCluster) startManagers(processes ...*managerProcess) {

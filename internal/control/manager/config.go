@@ -1,7 +1,9 @@
 package manager
 
 import (
+	"cmp"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,10 +40,12 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// ListenAddress receives the calls of clients and agents.
 	ListenAddress string
+	// AdvertiseHost is where they reach it. The default is the host of ListenAddress, or else that of the peer address.
+	AdvertiseHost string
 	// PeerListenAddress receives the traffic of the other managers' etcd members.
 	PeerListenAddress string
 	// Peers maps each manager's name, this one's included, to its etcd peer address. It is empty
-	// for a single manager.
+	// for a single manager. Once a manager has been added or removed, only an empty disk needs it.
 	Peers map[string]string
 	// EtcdEndpoints selects an external etcd instead of the embedded one.
 	EtcdEndpoints []string
@@ -49,4 +53,13 @@ type Config struct {
 	Logger        *slog.Logger
 	// OnReady is called once, when this manager serves calls and the cluster has a leader.
 	OnReady func()
+}
+
+// getClientAddress returns state.Config.ClientAddress.
+func (c Config) getClientAddress() string {
+	host, port, _ := net.SplitHostPort(c.ListenAddress) // The manager listens there already.
+	if net.ParseIP(host).IsUnspecified() {
+		host = ""
+	}
+	return net.JoinHostPort(cmp.Or(c.AdvertiseHost, host), port)
 }

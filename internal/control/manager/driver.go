@@ -50,6 +50,7 @@ type driver struct {
 	sessions     sessionTable
 	changes      notifier
 	recordsCheck *recordsCheck
+	store        *state.Store
 	// These are the results of the core's methods as of the newest batch.
 	isAwaitingRecords, isStarting atomic.Bool
 	logicalTime                   atomic.Uint64

@@ -58,7 +58,7 @@ var errNotLeader = transport.ErrNotLeader
 // operatorMethods are the methods of gangpb.Cluster that an operator needs while no host is up.
 var operatorMethods = []string{
 	gangpb.Cluster_ListHosts_FullMethodName, gangpb.Cluster_DrainHost_FullMethodName, gangpb.Cluster_UndrainHost_FullMethodName,
-	gangpb.Cluster_StartDrain_FullMethodName, gangpb.Cluster_RemoveHost_FullMethodName, gangpb.Cluster_ListEvents_FullMethodName,
+	gangpb.Cluster_StartDrain_FullMethodName, gangpb.Cluster_RemoveHost_FullMethodName, gangpb.Cluster_ListEvents_FullMethodName, gangpb.Cluster_ListManagers_FullMethodName,
 	gangpb.Cluster_ExportRecords_FullMethodName, gangpb.Cluster_FinishRestore_FullMethodName,
 }
 
@@ -114,6 +114,8 @@ func (m *manager) newServer() *grpc.Server {
 		gangpb.Cluster_StartDrain_FullMethodName:              admins,
 		gangpb.Cluster_UndrainHost_FullMethodName:             admins,
 		gangpb.Cluster_RemoveHost_FullMethodName:              admins,
+		gangpb.Cluster_AddManager_FullMethodName:              admins,
+		gangpb.Cluster_RemoveManager_FullMethodName:           admins,
 		gangpb.Cluster_ExportRecords_FullMethodName:           admins,
 		gangpb.Cluster_FinishRestore_FullMethodName:           admins,
 		gangpb.Cluster_SetLimits_FullMethodName:               admins,
@@ -123,7 +125,7 @@ func (m *manager) newServer() *grpc.Server {
 		gangpb.Membership_IssueUserCertificate_FullMethodName: admins,
 		gangpb.Membership_RevokeCertificates_FullMethodName:   admins,
 		gangpb.Membership_RenewCertificate_FullMethodName:     {pki.RoleAdmin, pki.RoleAgent, pki.RoleManager},
-	}, grpc.StaticStreamWindowSize(flowControlWindowBytes), grpc.StaticConnWindowSize(flowControlWindowBytes))
+	}, append(transport.AnnounceManagers(m.listManagerAddresses), grpc.StaticStreamWindowSize(flowControlWindowBytes), grpc.StaticConnWindowSize(flowControlWindowBytes))...)
 	gangpb.RegisterClusterServer(server, &clusterService{manager: m})
 	gangpb.RegisterControlServer(server, &controlService{manager: m})
 	gangpb.RegisterMembershipServer(server, &membershipService{manager: m})
@@ -145,6 +147,7 @@ func (m *manager) campaign(ctx context.Context) error {
 		CredentialsDirectory: m.config.CredentialsDirectory,
 		PeerListenAddress:    m.config.PeerListenAddress,
 		Peers:                m.config.Peers,
+		ClientAddress:        m.config.getClientAddress(),
 		Endpoints:            m.config.EtcdEndpoints,
 		Witness:              m.witness,
 		Logger:               m.config.Logger,
@@ -193,10 +196,11 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
 	leaderConfig := leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout, EvictionTimeout: m.config.EvictionTimeout, PreemptingUsers: m.config.PreemptingUsers}
-	leaderConfig.HasOtherManagers = len(m.config.Peers) > 1 || len(m.config.EtcdEndpoints) > 0
+	leaderConfig.HasOtherManagers = m.hasOtherManagers()
 	leaderConfig.OutboundNetworks = m.config.OutboundNetworks
 	leaderConfig.AuthorityFingerprint = m.config.Credentials.GetAuthorityFingerprint()
 	d := newDriver(leader.New(leaderConfig, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
+	d.store = store
 	d.recordsCheck = &recordsCheck{term: term, termID: cryptorand.Text(), isFirstTerm: isFirstTerm}
 	d.onEvent, d.onRevocation = m.metrics.ObserveEvent, m.config.Credentials.Revoke
 	m.config.Credentials.Revoke(snapshot.GetRevocations()...)
@@ -232,7 +236,7 @@ func (m *manager) beginRequest(ctx context.Context) (*request, error) {
 
 // checkDisk refuses calls to a leader whose records come from an old disk, except the one that backs them up.
 func (m *manager) checkDisk(ctx context.Context, d *driver) (err error) {
-	if len(m.config.Peers) <= 1 {
+	if d.store.IsSoleVoter() {
 		err = m.witness.CheckDisk()
 	}
 	if reason := d.recordsCheck.term.GetOutdatedReason(); err == nil && reason != "" {

@@ -27,7 +27,7 @@ const (
 	outdatedFile = "outdated"
 )
 
-// startWithPeers brings up a member of a cluster of several managers:
+// startWithPeers brings up the member of a manager that has a peer address:
 //
 //   - If the others have a quorum by themselves, a member whose disk is current keeps its data
 //     and its vote. One with an empty, old or corrupt disk rejoins as a learner with a new ID.
@@ -36,6 +36,8 @@ const (
 //     old disk counts as empty.
 //   - A member without data founds the cluster only if every other manager says that it has never
 //     been part of a working one. Until then it waits.
+//   - A manager that has been added joins like one with an empty disk. One that is not in the set waits.
+//   - The only voter starts from its disk, which hosts then judge.
 func (e *embedded) startWithPeers(ctx context.Context) (err error) {
 	if e.peers, err = listenForPeers(e.config); err != nil {
 		return err
@@ -44,15 +46,16 @@ func (e *embedded) startWithPeers(ctx context.Context) (err error) {
 	for {
 		err := e.tryStart(ctx, time.Since(startTime) < rejoinTimeout)
 		if err == nil {
-			return errors.Join(os.RemoveAll(e.getStartingPath()), e.peers.markReady())
+			return errors.Join(e.updateOwnPeerURL(ctx), os.RemoveAll(e.getStartingPath()), e.peers.markReady())
 		}
 		e.stopMember()
+		e.server, e.client = nil, nil
 		if !errors.Is(err, errRetry) {
 			return err
 		}
 		if time.Since(reportTime) > waitingReportPeriod {
 			reportTime = time.Now()
-			e.config.Logger.Warn("waiting for the other managers", "peers", e.config.Peers, "error", err)
+			e.config.Logger.Warn("waiting for the other managers", "peers", mapPeerAddresses(e.config.getKnownManagers()), "error", err)
 		}
 		if err := retry.Sleep(ctx, bootstrapRetryDelay); err != nil {
 			return err
@@ -64,18 +67,26 @@ func (e *embedded) startWithPeers(ctx context.Context) (err error) {
 var errRetry = errors.New("not started yet")
 
 func (e *embedded) tryStart(ctx context.Context, mayAwaitRejoin bool) error {
+	managers := e.config.getKnownManagers()
 	var byPhase map[phase][]string
 	var query sync.WaitGroup
-	query.Go(func() { byPhase = e.peers.queryPhases(ctx) })
-	disk, err := e.judgeDisk(ctx)
-	if query.Wait(); err != nil {
+	query.Go(func() { byPhase = e.peers.queryPhases(ctx, managers) })
+	disk, err := e.judgeDisk(ctx, managers)
+	switch query.Wait(); {
+	case err != nil:
 		return err
+	case e.config.getKnownManagers().GetVersion() != managers.GetVersion():
+		return fmt.Errorf("%w: the set of managers has changed", errRetry)
+	case managers.FindManager(e.config.Name) == nil:
+		return fmt.Errorf("%w: %w", errRetry, newUnknownManagerError(e.config.Name))
+	case managers.IsSoleVoter(e.config.Name):
+		return e.start(ctx, newCluster, map[string]string{e.config.Name: e.getPeerAddress()})
 	}
-	if disk == diskUnconfirmed && len(byPhase[phaseReady]) >= e.getQuorum() && e.checkMemberData(ctx) == nil {
+	if disk == diskUnconfirmed && len(byPhase[phaseReady]) >= managers.GetQuorum() && e.checkMemberData(ctx) == nil {
 		disk = diskCurrent
 	}
 	hasData := disk == diskUnconfirmed || disk == diskCurrent
-	if ready := byPhase[phaseReady]; len(ready) >= e.getQuorum() || len(ready) > 0 && !hasData {
+	if ready := byPhase[phaseReady]; len(ready) >= managers.GetQuorum() || len(ready) > 0 && !hasData {
 		members, err := e.replaceUnusableMember(ctx, disk, ready)
 		if members != nil {
 			return e.startAsLearner(ctx, members)
@@ -84,11 +95,11 @@ func (e *embedded) tryStart(ctx context.Context, mayAwaitRejoin bool) error {
 			return fmt.Errorf("%w: %w", errRetry, err)
 		}
 	}
-	if isFounding := disk == diskEmpty && len(byPhase[phaseNew]) == len(e.config.Peers)-1; disk != diskCurrent && !isFounding {
+	if isFounding := disk == diskEmpty && managers.GetVersion() == 0 && len(byPhase[phaseNew]) == len(e.config.Peers)-1; disk != diskCurrent && !isFounding {
 		return fmt.Errorf("%w: this manager's disk is %s", errRetry, disk)
 	}
-	err = e.start(ctx, newCluster, e.config.Peers)
-	if err == nil && len(byPhase[phaseReady]) >= e.getQuorum() {
+	err = e.start(ctx, newCluster, mapPeerAddresses(managers))
+	if err == nil && len(byPhase[phaseReady]) >= managers.GetQuorum() {
 		return e.compareWithPeers(ctx)
 	}
 	if errors.Is(err, ErrStopped) {
@@ -113,8 +124,6 @@ func (e *embedded) replaceUnusableMember(ctx context.Context, disk diskState, ad
 	return e.peers.requestRejoin(ctx, addresses)
 }
 
-func (e *embedded) getQuorum() int { return len(e.config.Peers)/2 + 1 }
-
 func (e *embedded) startAsLearner(ctx context.Context, members map[string]string) error {
 	e.config.Logger.Info("rejoining the other managers as a learner")
 	if err := e.peers.markFormed(); err != nil {
@@ -131,7 +140,8 @@ func (e *embedded) startAsLearner(ctx context.Context, members map[string]string
 	if err := e.start(ctx, existingCluster, members); err != nil {
 		return fmt.Errorf("%w: %w", errRetry, err)
 	}
-	return errors.Join(e.recordOwnRevision(ctx), os.RemoveAll(discarded))
+	_, err := e.recordOwnRevision(ctx)
+	return errors.Join(err, os.RemoveAll(discarded))
 }
 
 // recordOutdatedLog is a hook of etcd's logger. Raft panics when a leader commits an entry that this

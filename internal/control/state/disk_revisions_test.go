@@ -51,7 +51,7 @@ func TestDiskThatKnowsNoHostsIsNotCurrentWithoutWitnesses(t *testing.T) {
 	config.Peers = map[string]string{config.Name: "localhost:1", "second": "localhost:2", "third": "localhost:3"}
 	config.Witness = openWitness(t, config)
 	member := &embedded{config: config, peers: &peerService{config: config, client: &http.Client{Transport: unreachableTransport{}}}}
-	if disk, err := member.judgeDisk(t.Context()); err != nil || disk != diskUnconfirmed {
+	if disk, err := member.judgeDisk(t.Context(), config.getKnownManagers()); err != nil || disk != diskUnconfirmed {
 		t.Errorf("judgeDisk returned %q, %v; expected %q", disk, err, diskUnconfirmed)
 	}
 }

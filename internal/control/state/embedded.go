@@ -22,7 +22,7 @@ var ErrStopped = errors.New("the embedded etcd member has stopped")
 const (
 	pollInterval = 10 * time.Millisecond
 
-	// singlePeerAddress is recorded for a single manager, which neither listens on it nor dials it.
+	// singlePeerAddress is recorded for a single manager without one, which neither listens on it nor dials it.
 	singlePeerAddress = "localhost:2380"
 )
 
@@ -30,7 +30,7 @@ const (
 // member is the Raft leader, so a failover takes one election and no lease has to expire.
 type embedded struct {
 	config Config
-	// peers is nil for a single manager.
+	// peers is nil for a single manager without a peer address.
 	peers  *peerService
 	server *etcdserver.EtcdServer
 	// client calls the member directly. There is no client port.
@@ -38,12 +38,14 @@ type embedded struct {
 
 	stopMaintenance func()
 	maintenance     sync.WaitGroup
+	// removalMu makes the check of a removal's quorum see the earlier removals.
+	removalMu sync.Mutex
 }
 
 func openEmbedded(ctx context.Context, config Config) (backend, error) {
 	e := &embedded{config: config, stopMaintenance: func() {}}
 	var err error
-	if len(config.Peers) > 1 {
+	if len(config.Peers) > 0 || config.Witness.GetManagerSet() != nil {
 		err = e.startWithPeers(ctx)
 	} else {
 		err = e.start(ctx, newCluster, map[string]string{config.Name: e.getPeerAddress()})
@@ -61,7 +63,7 @@ func openEmbedded(ctx context.Context, config Config) (backend, error) {
 }
 
 func (e *embedded) getPeerAddress() string {
-	return cmp.Or(e.config.Peers[e.config.Name], singlePeerAddress)
+	return cmp.Or(e.config.getKnownManagers().FindManager(e.config.Name).GetPeerAddress(), singlePeerAddress)
 }
 
 func formatPeerURL(address string) url.URL {
@@ -89,7 +91,7 @@ func (e *embedded) start(ctx context.Context, state clusterState, members map[st
 	}
 	// The leader refuses the promotion until the learner has caught up.
 	return pollUntil(ctx, server, func() bool {
-		if !server.IsLearner() {
+		if isVoter(server) {
 			return true
 		}
 		attempt, cancel := context.WithTimeout(ctx, peerRequestTimeout)
@@ -141,7 +143,6 @@ func (e *embedded) stopMember() {
 		e.peers.detach()
 	}
 	_ = e.client.Close()
-	e.server, e.client = nil, nil
 }
 
 func (e *embedded) close() {

@@ -18,7 +18,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +28,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/atomicfile"
 	"github.com/gang-cluster/gang/internal/base/pki"
 	"github.com/gang-cluster/gang/internal/control/witness/witnesspb"
@@ -80,10 +80,10 @@ type peerService struct {
 }
 
 func listenForPeers(config Config) (*peerService, error) {
-	if config.Peers[config.Name] == "" {
+	address := cmp.Or(config.PeerListenAddress, config.Peers[config.Name], config.getKnownManagers().FindManager(config.Name).GetPeerAddress())
+	if address == "" || len(config.Peers) > 0 && config.Peers[config.Name] == "" {
 		return nil, fmt.Errorf("peers %v have no address for this manager", config.Peers)
 	}
-	address := cmp.Or(config.PeerListenAddress, config.Peers[config.Name])
 	listener, err := etcdtransport.NewTimeoutListener(address, "http", nil, rafthttp.DefaultConnReadTimeout, rafthttp.DefaultConnWriteTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
@@ -160,6 +160,9 @@ func (p *peerService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		_ = json.NewEncoder(w).Encode(members)
+	case isSoleMember(member.server):
+		// Its disk may be from before others were added, and its log must not mix with theirs.
+		http.Error(w, "the etcd member has no peers", http.StatusServiceUnavailable)
 	default:
 		member.handler.ServeHTTP(w, r)
 	}
@@ -168,59 +171,65 @@ func (p *peerService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // replaceMember removes the named manager's member and adds a learner for it. It returns the address
 // of every member by name.
 func (p *peerService) replaceMember(ctx context.Context, client *clientv3.Client, name string) (map[string]string, error) {
-	if p.config.Peers[name] == "" || name == p.config.Name {
-		return nil, fmt.Errorf("%q is not another manager of this cluster", name)
-	}
 	ctx, cancel := context.WithTimeout(ctx, peerRequestTimeout)
 	defer cancel()
-	// The read is linearizable, so it proves that there is a quorum without the caller.
-	list, err := client.MemberList(ctx)
+	set, _, err := loadManagerSet(ctx, client, p.config)
 	if err != nil {
-		return nil, fmt.Errorf("list members: %w", err)
+		return nil, err
 	}
-	peerURL := formatPeerURL(p.config.Peers[name])
-	members := map[string]string{name: peerURL.Host}
-	for _, member := range list.Members {
-		address := strings.TrimPrefix(member.PeerURLs[0], "https://")
-		if member.Name != name && address != peerURL.Host {
-			// A member that has never started has no name.
-			members[cmp.Or(member.Name, address)] = address
-		} else if _, err := client.MemberRemove(ctx, member.ID); err != nil {
-			return nil, fmt.Errorf("remove member %s: %w", name, err)
-		}
+	manager := set.FindManager(name)
+	if manager == nil || name == p.config.Name {
+		return nil, newUnknownManagerError(name)
 	}
+	members, err := removeMember(ctx, client, manager)
+	if err != nil {
+		return nil, err
+	}
+	peerURL := formatPeerURL(manager.GetPeerAddress())
 	if _, err := client.MemberAddAsLearner(ctx, []string{peerURL.String()}); err != nil {
 		return nil, fmt.Errorf("add member %s as a learner: %w", name, err)
 	}
-	return members, nil
+	// RemoveManager may have missed the learner.
+	if set, _, err = loadManagerSet(ctx, client, p.config); err == nil && set.FindManager(name) == nil {
+		_, err = removeMember(ctx, client, manager)
+		return nil, errors.Join(newUnknownManagerError(name), err)
+	}
+	members[name] = peerURL.Host
+	return members, err
 }
 
-// queryPhases returns the addresses of the other managers that answer, by phase.
-func (p *peerService) queryPhases(ctx context.Context) map[phase][]string {
+func newUnknownManagerError(name string) error {
+	return fmt.Errorf("manager %q has been removed from the cluster, or has not been added with `gang managers add`", name)
+}
+
+// queryPhases returns the addresses of the other voters in set that answer, by phase.
+func (p *peerService) queryPhases(ctx context.Context, set *gangpb.ManagerSet) map[phase][]string {
 	byPhase := map[phase][]string{}
-	for address, reply := range queryPeers[phase](ctx, p, phasePath) {
+	for address, reply := range queryAddresses[phase](ctx, p, p.config.listOtherVoters(set), phasePath) {
 		byPhase[reply] = append(byPhase[reply], address)
 	}
 	return byPhase
 }
 
-// observeWitnesses gives the witness the other managers' records, and returns how many answered.
-func (p *peerService) observeWitnesses(ctx context.Context) (answerCount int, err error) {
-	records := queryPeers[*witnesspb.Record](ctx, p, witnessPath)
-	return len(records), p.config.Witness.ObservePeers(slices.Collect(maps.Values(records)))
+// observeWitnesses gives the witness the records of the managers at addresses, and returns the addresses that answered.
+func (p *peerService) observeWitnesses(ctx context.Context, addresses []string) (answered []string, err error) {
+	records := queryAddresses[*witnesspb.Record](ctx, p, addresses, witnessPath)
+	return slices.Collect(maps.Keys(records)), p.config.Witness.ObservePeers(slices.Collect(maps.Values(records)))
 }
 
-// queryPeers returns the replies of the other managers that answer within queryTimeout, by address.
+// queryPeers is queryAddresses for the other voters.
 func queryPeers[Reply peerReply](ctx context.Context, p *peerService, path string) map[string]Reply {
+	return queryAddresses[Reply](ctx, p, p.config.listOtherVoters(p.config.getKnownManagers()), path)
+}
+
+// queryAddresses returns the replies of the managers that answer within queryTimeout, by address.
+func queryAddresses[Reply peerReply](ctx context.Context, p *peerService, addresses []string, path string) map[string]Reply {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	replies := map[string]Reply{}
 	var mu sync.Mutex
 	var queries sync.WaitGroup
-	for name, address := range p.config.Peers {
-		if name == p.config.Name {
-			continue
-		}
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 		queries.Go(func() {
 			if reply, err := callPeer[Reply](ctx, p.client, address, path); err == nil {
 				mu.Lock()

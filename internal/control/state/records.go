@@ -18,6 +18,7 @@ const formatVersion = "1"
 const (
 	leaderKey        = "/gang/leader"
 	lineageKey       = "/gang/lineage"
+	managersKey      = "/gang/managers"
 	outdatedKey      = "/gang/outdated"
 	electionPrefix   = "/gang/election"
 	recordPrefix     = "/gang/records/"

@@ -65,10 +65,11 @@ func (e *embedded) buildServerConfig(state clusterState, members map[string]stri
 	config.AutoCompactionMode, config.AutoCompactionRetention = v3compactor.ModePeriodic, compactionPeriod
 	config.SnapshotCount, config.SnapshotCatchUpEntries = snapshotEntryCount, catchUpEntryCount
 	config.QuotaBackendBytes = noQuota
-	// etcd's check refuses changes for 5 s after any peer reconnects. The only changes made here
-	// replace a member that is not running, which cannot cost the quorum.
+	// etcd's check refuses changes for 5 s after any peer reconnects. A replacement concerns a member that
+	// is not running, a promotion one that has caught up, and checkRemoval guards the quorum.
 	config.StrictReconfigCheck = false
-	config.MaxLearners = max(len(e.config.Peers)/2, 1)
+	// Each member tests this limit as it applies a change, so it must be the same on all.
+	config.MaxLearners = maxManagerCount
 	return config
 }
 

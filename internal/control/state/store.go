@@ -10,6 +10,7 @@
 //
 //	leader              the name of the leading manager
 //	lineage             random, fixed by the first term, and not part of a backup
+//	managers            gangpb.ManagerSet, once a manager has been added or removed; not part of a backup
 //	outdated            why the records are known to come from old disks; not part of a backup
 //	records/version     formatVersion, in decimal
 //	records/cluster     the cluster's ID
@@ -48,8 +49,10 @@ type Config struct {
 	// PeerListenAddress defaults to this manager's entry in Peers.
 	PeerListenAddress string
 	// Peers maps each manager's name, this one's included, to its peer address. It is empty for a
-	// single manager.
+	// single manager. A stored gangpb.ManagerSet replaces it.
 	Peers map[string]string
+	// ClientAddress is where clients reach this manager. An empty host means that of its peer address.
+	ClientAddress string
 	// Endpoints selects an external etcd.
 	Endpoints []string
 	// Witness judges the embedded member's disk.

@@ -150,7 +150,7 @@ func TestPeerPortServesOnlyManagers(t *testing.T) {
 	check(t, listener.Close())
 	authority, config := pkitest.NewAuthority(t), newConfig(t)
 	config.Credentials = pkitest.IssueCredentials(t, authority, pki.RoleManager, config.Name)
-	config.Peers = map[string]string{config.Name: address}
+	config.Peers, config.Witness = map[string]string{config.Name: address}, openWitness(t, config)
 	peers, err := listenForPeers(config)
 	check(t, err)
 	defer peers.close()

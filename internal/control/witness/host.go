@@ -36,6 +36,11 @@ func OpenHost(path string, logger *slog.Logger) *Host {
 // GetRevisions returns nil if no leader has sent any.
 func (h *Host) GetRevisions() *gangpb.DiskRevisions { return h.seen.Load() }
 
+// ListManagerAddresses returns nil unless a manager has been added or removed.
+func (h *Host) ListManagerAddresses() []string {
+	return h.GetRevisions().GetManagerSet().ListAddresses()
+}
+
 // Observe takes the revisions of a directive, which may be nil. It does not wait for the disk.
 func (h *Host) Observe(revisions *gangpb.DiskRevisions) {
 	if revisions == nil {

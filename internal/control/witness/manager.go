@@ -32,6 +32,8 @@ type Manager struct {
 	hosts map[string]bool
 	// highestReported is the highest revision of this manager in their reports.
 	highestReported uint64
+	// reportedSet is the latest set of managers in their reports.
+	reportedSet *gangpb.ManagerSet
 	// reports holds the newest report of each host, which may be nil.
 	reports map[string]*gangpb.DiskRevisions
 	// knewHosts says that the disk knew hosts when it was opened.
@@ -64,6 +66,7 @@ func (m *Manager) ObserveHost(host string, revisions *gangpb.DiskRevisions) {
 	if revisions != nil && revisions.GetLineage() == m.GetRecord().GetSeen().GetLineage() {
 		m.hosts[host] = true
 		m.highestReported = max(m.highestReported, revisions.GetByManager()[m.name])
+		m.reportedSet = selectLaterSet(m.reportedSet, revisions.GetManagerSet())
 	}
 }
 
@@ -104,6 +107,18 @@ func (m *Manager) Advance(lineage string, revision uint64, hostCount uint32) err
 	})
 }
 
+// GetManagerSet returns the latest set of the disk's lineage that is known, or nil. The result must not be modified.
+func (m *Manager) GetManagerSet() *gangpb.ManagerSet { return m.GetRecord().GetSeen().GetManagerSet() }
+
+// ObserveManagerSet takes a set that the running member has stored. It does nothing before the first Advance.
+func (m *Manager) ObserveManagerSet(set *gangpb.ManagerSet) error {
+	return m.update(func(record *witnesspb.Record) {
+		if seen := record.GetSeen(); seen.GetLineage() != "" {
+			seen.ManagerSet = selectLaterSet(seen.GetManagerSet(), set)
+		}
+	})
+}
+
 // CheckDisk returns an error that wraps ErrOldDisk if any node has seen this disk further advanced.
 func (m *Manager) CheckDisk() error {
 	// The record is read last, so that it includes whatever a host can have seen of this run.
@@ -117,7 +132,11 @@ func (m *Manager) CheckDisk() error {
 // SaveEvidence makes the reports of hosts durable, so that an old disk stays known after a restart.
 func (m *Manager) SaveEvidence() error {
 	return m.update(func(record *witnesspb.Record) {
-		record.Seen = mergeRevisions(record.GetSeen(), m.buildRevisions(record.GetSeen().GetLineage(), m.getHighestReported()))
+		m.hostsMu.Lock()
+		defer m.hostsMu.Unlock()
+		evidence := m.buildRevisions(record.GetSeen().GetLineage(), m.highestReported)
+		evidence.ManagerSet = m.reportedSet
+		record.Seen = mergeRevisions(record.GetSeen(), evidence)
 	})
 }
 
@@ -199,7 +218,7 @@ func (m *Manager) update(modify func(*witnesspb.Record)) error {
 	defer m.hostsMu.Unlock()
 	if record.GetSeen().GetLineage() != previous.GetSeen().GetLineage() {
 		clear(m.hosts)
-		m.highestReported = 0
+		m.highestReported, m.reportedSet = 0, nil
 	}
 	m.record.Store(record)
 	return nil

@@ -7,6 +7,8 @@
 //   - No node has seen a revision above that on a current disk.
 //   - A disk is old if any node has. The converse holds for disks that are older than the delay of
 //     publication: about a second.
+//
+// The set of managers spreads and is remembered in the same way.
 package witness
 
 import (
