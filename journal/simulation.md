@@ -60,3 +60,8 @@ The counts are from the first 12,000 schedules, on the code before any fix.
 - The first broken build for "blame the program for a peer's crash" skipped Stop altogether. Every job then failed for another
   reason, which showed nothing about that check. Each broken build now has to be caught by the check that it names. The second
   version ignored a failed Stop in one function and passed 20,000 schedules, because the handling of a broken stream restarts the job too.
+
+## A campaign of 100,000 schedules
+
+Seeds 1 to 100,000 passed on commit 1203de6, in 227 s on four shared CPUs. They held 802,015 commits, 181,177 completed moves of a rank, 11,479 saves
+that a host finished after a rank had left it, 170,481 restarts, 109,796 host crashes and 63,127 leader crashes.

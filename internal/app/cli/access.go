@@ -67,6 +67,9 @@ func (a *application) newIssueCommand() *cobra.Command {
 		Args:    expectArguments("USER"),
 	}
 	command.RunE = a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) (err error) {
+		if err := checkSecretFilePath(outputPath); err != nil {
+			return err
+		}
 		request.Name, request.Lifetime = arguments[0], durationpb.New(time.Duration(lifetime))
 		if hasUID, hasGID := command.Flags().Changed("uid"), command.Flags().Changed("gid"); hasUID != hasGID {
 			return usageError{fmt.Errorf("set both --uid and --gid of %s, or neither", request.Name)}
@@ -174,6 +177,18 @@ func (a *application) writeClientConfig(client *config.Client, path string) erro
 	}
 	_, err = a.stdout.Write(contents)
 	return err
+}
+
+// checkSecretFilePath refuses an existing path that is not a regular file, such as /dev/null, which an atomic write would replace.
+func checkSecretFilePath(path string) error {
+	// Replacing a link would leave its target outdated, and following it would let its owner choose what is overwritten.
+	if target, err := os.Readlink(path); err == nil {
+		return fmt.Errorf("%s is a symbolic link to %s; name the file itself", path, target)
+	}
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists and is not a regular file", path)
+	}
+	return nil
 }
 
 // hideFromJobs protects a secret file that root owns from jobs with user ID 0. Its mode protects it from all others.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,9 +30,8 @@ func (a *application) newBackupCommand() *cobra.Command {
 		Example: "  gang backup /srv/backups/gang-$(date +%F).backup",
 		Args:    expectArguments("FILE"),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
-			// Replacing a link would leave its target outdated, and following it would let its owner choose what is overwritten.
-			if target, err := os.Readlink(arguments[0]); err == nil {
-				return fmt.Errorf("%s is a symbolic link to %s; name the backup file itself", arguments[0], target)
+			if err := checkSecretFilePath(arguments[0]); err != nil {
+				return err
 			}
 			contents, err := buildBackup(ctx, cluster, authorityDirectory)
 			if err != nil {

@@ -363,9 +363,18 @@ func addSpecFields(fields table, spec *gangpb.JobSpec) {
 			fields.addField("Ranks per VM", strconv.Itoa(spec.GetVMSize()))
 		}
 		fields.addField("Checkpoint interval", spec.GetCheckpointInterval().AsDuration().String())
-		fields.addField("Input", spec.GetWorkingDirectory())
-		fields.addField("Output", spec.GetOutputDirectory())
 	}
+	if spec.GetBatchCpuCount() > 0 {
+		fields.addField("CPUs", strconv.Itoa(int(spec.GetBatchCpuCount())))
+	}
+	if spec.GetBatchMemoryBytes() > 0 {
+		fields.addField("Memory", humanize.IBytes(spec.GetBatchMemoryBytes()))
+	}
+	if spec.GetRequeues() {
+		fields.addField("Requeue", "yes")
+	}
+	fields.addField("Input", spec.GetWorkingDirectory())
+	fields.addField("Output", spec.GetOutputDirectory())
 	fields.addField("Constraint", spec.GetConstraint())
 	fields.addField("Mounts", shellquote.Join(spec.GetMounts()...))
 	if spec.GetTimeLimit() != nil {

@@ -93,20 +93,21 @@ func TestOversizedFileIsRefused(t *testing.T) {
 
 func TestCommandLineOverridesFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "agent.yaml")
-	if err := os.WriteFile(path, []byte("name: file\nmanagers: [a:1, b:1]\ncpus: [0-1, 4]\n"), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte("name: file\nmanagers: [a:1, b:1]\ncpus: [0-1, 4]\nusers: ada, bob\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	var cpus CPUList
 	name, managers := flags.String("name", "", ""), flags.StringSlice("managers", nil, "")
 	flags.Var(&cpus, "cpus", "")
+	users := flags.StringSlice("users", nil, "")
 	if err := flags.Parse([]string{"--name", "flag"}); err != nil {
 		t.Fatal(err)
 	}
 	if err := ApplyFile(path, flags); err != nil {
 		t.Fatal(err)
 	}
-	if diff := cmp.Diff([]string{"flag", "a:1 b:1", "0-1,4"}, []string{*name, strings.Join(*managers, " "), cpus.String()}); diff != "" {
+	if diff := cmp.Diff([]string{"flag", "a:1 b:1", "0-1,4", "ada|bob"}, []string{*name, strings.Join(*managers, " "), cpus.String(), strings.Join(*users, "|")}); diff != "" {
 		t.Error(diff)
 	}
 }

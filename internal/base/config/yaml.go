@@ -201,7 +201,20 @@ func (e entry) apply(flags *pflag.FlagSet) error {
 			return e.wrapError(err)
 		}
 	}
-	return nil
+	return e.wrapError(trimElements(flag.Value))
+}
+
+// trimElements removes the spaces that pflag keeps when it splits a value such as "ada, bob".
+func trimElements(value pflag.Value) error {
+	list, isList := value.(pflag.SliceValue)
+	if !isList || value.Type() != "stringSlice" {
+		return nil
+	}
+	elements := list.GetSlice()
+	for index, element := range elements {
+		elements[index] = strings.TrimSpace(element)
+	}
+	return list.Replace(elements)
 }
 
 // listTexts returns the entry's values, if flags has a flag that takes as many.
