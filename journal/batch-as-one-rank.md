@@ -42,6 +42,3 @@ The profile is flat after that. A job starts three processes of the `gang` execu
 On those four CPUs, three alternating runs of 200 jobs gave 9.3 to 21.1 a second for the third release, 7.3 to 10.3 with serial submission, and 10.5 to 12.8 with parallel submission.
 The second guess was thus that CPU time is the limit, and that a large machine would be much faster. On 32 idle cores the rate is 26.5, against the third release's 28.7, with an average of only 7 cores in use.
 Submission ends after a quarter of the time, so a serial step after it limits the rate. Which one has not been measured.
-
-Parallel submission (d4e9bc7) was removed again. It did not raise the rate on an idle machine, and with it `guards/chain-input-exhausts-agent-memory` lost three of four agents, probably to its memory limit:
-80 jobs with 20,000 input files each started at once. The number of batch jobs that a host starts together is still not bounded by the memory of their job directories.

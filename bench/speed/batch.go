@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/base/proctree"
 	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
@@ -48,6 +52,10 @@ func (b *benchmark) measureBatchRate(ctx context.Context, jobCount, hostCount in
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Down()) }()
+	initialTimes, err := readClusterTimes(ctx, cluster)
+	if err != nil {
+		return err
+	}
 	start := time.Now()
 	submitter, err := cluster.Start(ctx, input, "submit", "jobs.yaml")
 	if err == nil {
@@ -68,8 +76,34 @@ func (b *benchmark) measureBatchRate(ctx context.Context, jobCount, hostCount in
 			}
 		}
 	}
-	if total := time.Since(start).Seconds(); err == nil {
-		fmt.Printf("%d batch jobs: submitted in %.2f s, succeeded in %.2f s, %.1f jobs/s\n", jobCount, submitTime.Seconds(), total, float64(jobCount)/total)
+	if err != nil {
+		return err
 	}
+	total := time.Since(start).Seconds()
+	finalTimes, err := readClusterTimes(ctx, cluster)
+	fmt.Printf("%d batch jobs: submitted in %.2f s, succeeded in %.2f s, %.1f jobs/s; CPU ms for each job:", jobCount, submitTime.Seconds(), total, float64(jobCount)/total)
+	for _, part := range slices.Sorted(maps.Keys(finalTimes)) {
+		fmt.Printf(" %s %.1f", part, (finalTimes[part]-initialTimes[part]).Seconds()*1000/float64(jobCount))
+	}
+	fmt.Println()
 	return err
+}
+
+// readClusterTimes returns the CPU times of the manager, the agents, their reaped children, and the clients that have exited.
+func readClusterTimes(ctx context.Context, cluster *testcluster.Cluster) (map[string]time.Duration, error) {
+	const clockTick = 10 * time.Millisecond
+	hosts, hostsErr := cluster.ListHosts(ctx)
+	managerPID, managerErr := cluster.GetNodePID("manager-0")
+	managerTime, timeErr := readProcessCPUTime(managerPID)
+	var usage unix.Rusage
+	err := errors.Join(hostsErr, managerErr, timeErr, unix.Getrusage(unix.RUSAGE_CHILDREN, &usage))
+	times := map[string]time.Duration{"manager": managerTime, "clients": time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	for _, host := range hosts {
+		ownTime, timeErr := readProcessCPUTime(host.AgentPID)
+		stat, statErr := proctree.ReadStat(host.AgentPID)
+		times["agents"] += ownTime
+		times["children"] += time.Duration(stat.CPUTicks)*clockTick - ownTime
+		err = errors.Join(err, timeErr, statErr)
+	}
+	return times, err
 }

@@ -87,19 +87,24 @@ func (a *application) validateJobFile(ctx context.Context, cluster *client.Clien
 		return nil, err
 	}
 	jobCounts, isPrinted := map[string]int{}, map[string]bool{}
-	printWarningOnce := func(message string) {
-		if !isPrinted[message] {
-			isPrinted[message] = true
-			a.printMessage("warning: %s", message)
+	dryRuns := submitInParallel(len(jobs), func(index int) (result submission) {
+		var spec *gangpb.JobSpec
+		if spec, result.err = omitDependenciesInFile(jobs, index); result.err == nil {
+			onWarning := func(message string) { result.warnings = append(result.warnings, message) }
+			_, result.err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{DryRun: true, OutputOnly: jobs[index].settings.OutputOnly, OnWarning: onWarning})
 		}
-	}
-	for index, job := range jobs {
-		spec, err := omitDependenciesInFile(jobs, index)
-		if err == nil {
-			_, err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{DryRun: true, OutputOnly: job.settings.OutputOnly, OnWarning: printWarningOnce})
+		return result
+	})
+	for index, result := range dryRuns {
+		job, spec := jobs[index], jobs[index].spec
+		for _, message := range result.warnings {
+			if !isPrinted[message] {
+				isPrinted[message] = true
+				a.printMessage("warning: %s", message)
+			}
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: line %d: %w", path, job.settings.Line, err)
+		if result.err != nil {
+			return nil, fmt.Errorf("%s: line %d: %w", path, job.settings.Line, result.err)
 		}
 		// A job that runs after others starts from their files.
 		if len(job.spec.GetAfter()) > 0 {
@@ -189,25 +194,35 @@ func (a *application) submitJobs(ctx context.Context, cluster *client.Client, jo
 	var ids []string
 	// By the time that a job is submitted, one of its names could select a newer job in the cluster.
 	idsByName := map[string]string{}
-	for _, entry := range jobs {
-		spec := entry.spec
-		for _, dependency := range spec.GetAfter() {
+	for len(ids) < len(jobs) {
+		group := jobs[len(ids):]
+		group = group[:max(countIndependentBatchJobs(group), 1)]
+		for _, dependency := range group[0].spec.GetAfter() {
 			dependency.Job = cmp.Or(idsByName[dependency.GetJob()], dependency.GetJob())
 		}
-		job, err := a.submitJob(ctx, cluster, spec, launchOptions{detach: true, outputOnly: entry.settings.OutputOnly})
-		if err == nil {
-			err = a.printJobID(job)
+		var failure error
+		failedName, isRefused := "", false
+		for index, result := range a.submitGroup(ctx, cluster, group) {
+			spec, err := group[index].spec, result.err
+			if err == nil {
+				err = a.printJobID(result.job)
+			}
+			isRefused = isRefused || status.Code(err) == codes.ResourceExhausted || result.job.GetCause().GetKind() == gangpb.CauseRefused
+			if err != nil {
+				failure, failedName = cmp.Or(failure, err), cmp.Or(failedName, spec.GetName())
+				continue
+			}
+			ids, idsByName[spec.GetName()] = append(ids, result.job.GetId()), result.job.GetId()
+			if ensemble := spec.GetEnsemble(); ensemble != nil {
+				idsByName[ensemble.GetName()] = ensemble.GetId()
+			}
 		}
-		if status.Code(err) == codes.ResourceExhausted || job.GetCause().GetKind() == gangpb.CauseRefused {
+		if isRefused {
 			// Another job has taken the slots since the dry run.
 			ids = a.withdrawJobs(ctx, cluster, ids)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("submit %s, after %d of %d jobs: %w", spec.GetName(), len(ids), len(jobs), err)
-		}
-		ids, idsByName[spec.GetName()] = append(ids, job.GetId()), job.GetId()
-		if ensemble := spec.GetEnsemble(); ensemble != nil {
-			idsByName[ensemble.GetName()] = ensemble.GetId()
+		if failure != nil {
+			return nil, fmt.Errorf("submit %s, after %d of %d jobs: %w", failedName, len(ids), len(jobs), failure)
 		}
 	}
 	return ids, nil
