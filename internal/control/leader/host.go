@@ -61,6 +61,8 @@ type host struct {
 	health   hostHealth
 	// returnedAt is the uptime of the first report after the newest silence, or of the first in this term.
 	returnedAt time.Duration
+	// directiveAt is the earliest uptime of the session's next directive.
+	directiveAt time.Duration
 	// endedIncarnations go into every directive, because any one may be lost. The newest is first.
 	endedIncarnations []*gangpb.JobIncarnation
 	// avoidCopiesUntil is the uptime before which repairs prefer other hosts.

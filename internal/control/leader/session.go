@@ -3,6 +3,7 @@ package leader
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -54,7 +55,7 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 	h.recordVersions, h.failedRecordVersions, h.connectedAt = map[string]uint64{}, map[string]uint64{}, c.uptime
 	c.observeLogicalTime(report.GetDiskRevisions().GetLogicalTime())
 	h.session, h.issueTimeNanoseconds = c.lastSession, report.GetIssueTimeNanoseconds()
-	c.staleHosts[name] = true
+	c.staleHosts[name], h.directiveAt = true, 0
 	c.requestReconcile()
 	return h.session, c.Report(name, h.session, report)
 }
@@ -154,11 +155,27 @@ func (c *Core) addStoringHosts(names map[string]bool, jobID string) {
 
 func (c *Core) emitDirectives() {
 	for _, name := range slices.Sorted(maps.Keys(c.staleHosts)) {
-		if h := c.hostsByName[name]; h != nil && h.session != 0 {
-			c.effects.Directives = append(c.effects.Directives, Directive{Session: h.session, Message: c.buildDirective(h)})
+		h := c.hostsByName[name]
+		if h != nil && h.session != 0 {
+			if c.uptime < h.directiveAt {
+				continue
+			}
+			directive := c.buildDirective(h)
+			c.effects.Directives, h.directiveAt = append(c.effects.Directives, Directive{Session: h.session, Message: directive}), c.uptime+computeDirectiveDelay(directive)
 		}
+		delete(c.staleHosts, name)
 	}
-	clear(c.staleHosts)
+}
+
+// computeDirectiveDelay returns the time from directive until the host's next. Each lists all the host's jobs, so one for every
+// change would make a burst of jobs quadratic. The delay is about ten times the CPU time of the leader and the agent.
+func computeDirectiveDelay(directive *gangpb.HostDirective) time.Duration {
+	const jobDelay, retentionDelay, maxDelay = 1500 * time.Microsecond, 50 * time.Microsecond, 100 * time.Millisecond
+	delay := time.Duration(len(directive.Jobs))*jobDelay + time.Duration(len(directive.Retention))*retentionDelay
+	if delay < TickInterval {
+		return 0
+	}
+	return min(delay, maxDelay)
 }
 
 func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
