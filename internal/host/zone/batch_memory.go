@@ -1,6 +1,9 @@
 package zone
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 const (
 	// A batch job's oom_score_adj is victimAdjustment. While another exceeds its share of the zone, that of a job
@@ -13,6 +16,8 @@ const (
 	maxMemoryMarginBytes = 256 << 20
 	// A limit is rewritten only if it changes by one part in memoryToleranceDivisor of that margin.
 	memoryToleranceDivisor = 8
+	// With up to maxEagerGroupCount groups, each start and end of a job updates all their limits.
+	maxEagerGroupCount = 4
 )
 
 // memoryPlan is the setting of one batch job.
@@ -46,20 +51,37 @@ func getMemoryMarginBytes(zoneBytes uint64) uint64 {
 	return min(zoneBytes/memoryMarginDivisor, maxMemoryMarginBytes)
 }
 
-// balanceBatchMemory applies planBatchMemory.
+// balanceBatchMemory applies planBatchMemory to all groups.
 func (z *Zones) balanceBatchMemory() {
-	z.memoryMu.Lock()
-	defer z.memoryMu.Unlock()
 	groups, _ := z.listBatchGroups()
+	z.updateMemoryLimits(groups, len(groups))
+}
+
+// balanceAfterChange follows the creation, the removal or a new demand of changed, which has no processes. Among many
+// groups it leaves the others to the periodic update, because reading them all for each start would be quadratic.
+func (z *Zones) balanceAfterChange(changed *BatchGroup) {
+	groups, _ := z.listBatchGroups()
+	groupCount := len(groups)
+	if groupCount > maxEagerGroupCount {
+		groups = slices.DeleteFunc(groups, func(other *BatchGroup) bool { return other != changed })
+	}
+	z.updateMemoryLimits(groups, groupCount)
+}
+
+// updateMemoryLimits applies planBatchMemory to groups, which are some of the zone's groupCount.
+func (z *Zones) updateMemoryLimits(groups []*BatchGroup, groupCount int) {
 	if len(groups) == 0 || z.cgroups.memoryErr != nil {
 		return
 	}
-	usedBytes := make([]uint64, len(groups))
+	z.memoryMu.Lock()
+	defer z.memoryMu.Unlock()
+	usedBytes := make([]uint64, groupCount)
 	for index, batch := range groups {
 		usedBytes[index] = batch.group.cgroup.getUnreclaimableBytes()
 	}
-	for index, plan := range planBatchMemory(z.cgroups.commodityBytes, z.cgroups.commodity.getUnreclaimableBytes(), usedBytes) {
-		groups[index].applyMemoryPlan(plan)
+	plans := planBatchMemory(z.cgroups.commodityBytes, z.cgroups.commodity.getUnreclaimableBytes(), usedBytes)
+	for index, batch := range groups {
+		batch.applyMemoryPlan(plans[index])
 	}
 }
 

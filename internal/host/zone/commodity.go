@@ -50,11 +50,12 @@ func (z *Zones) NewBatchGroup(id string) (*BatchGroup, error) {
 	z.mu.Unlock()
 
 	defer z.updateExtension()
-	defer z.balanceBatchMemory()
+	var batch *BatchGroup
+	defer func() { z.balanceAfterChange(batch) }()
 	z.pinMu.RLock()
 	defer z.pinMu.RUnlock()
 	leaf, err := z.cgroups.commodity.getChild(name).create()
-	batch := z.buildBatchGroup(id, leaf)
+	batch = z.buildBatchGroup(id, leaf)
 	if err != nil {
 		return nil, fmt.Errorf("create the cgroup of batch job %s: %w", id, errors.Join(err, batch.group.remove()))
 	}
@@ -69,7 +70,7 @@ func (z *Zones) NewBatchGroup(id string) (*BatchGroup, error) {
 func (b *BatchGroup) SetDemand(cpuCount int, memoryBytes uint64) {
 	_ = b.group.cgroup.setCPUWeight(cpuCount) // Without it, jobs share the CPUs by their threads.
 	if b.memoryBytes.Store(memoryBytes); memoryBytes > 0 {
-		b.zones.balanceBatchMemory()
+		b.zones.balanceAfterChange(b)
 	}
 }
 
@@ -99,7 +100,7 @@ func (b *BatchGroup) GetCPUTime() time.Duration { return b.group.getCPUTime() }
 func (b *BatchGroup) Release() {
 	z := b.zones
 	b.close()
-	defer z.balanceBatchMemory()
+	defer z.balanceAfterChange(b)
 	z.pinMu.RLock()
 	defer z.pinMu.RUnlock()
 	if err := b.group.remove(); err != nil {
