@@ -30,10 +30,11 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 			request.PythonPaths = filepath.SplitList(paths)
 		}
 	}
-	checker, err := c.getSharingChecker(ctx, spec)
+	checker, err := c.getSharingChecker(ctx, spec, options.IsInSeries)
 	if err != nil {
 		return nil, err
 	}
+	request.SoftwareCache = &checker.software
 	request.SharedPaths, request.IsShared = checker.sharedPaths, func(directory string) bool { return checker.checkDirectory(ctx, directory).GetHasSameAccess() }
 	if err := checkLiveRequests(spec, options.InputDirectory, func(directory string) bool { return checker.checkDirectory(ctx, directory).GetIsShared() }); err != nil {
 		return nil, err

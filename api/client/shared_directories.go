@@ -13,6 +13,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
 const (
@@ -31,8 +32,9 @@ type sharingChecker struct {
 	client      *Client
 	sharedPaths []string
 	// host is that of the batch job for which it was created, or "".
-	host   string
-	expiry time.Time
+	host     string
+	expiry   time.Time
+	software transfer.SoftwareCache
 
 	mu sync.Mutex
 	// addresses loses each host that does not answer.
@@ -40,13 +42,13 @@ type sharingChecker struct {
 	results   map[string]*gangpb.CheckSharedDirectoryResponse
 }
 
-// getSharingChecker lets the members of an ensemble use one checker.
-func (c *Client) getSharingChecker(ctx context.Context, spec *gangpb.JobSpec) (*sharingChecker, error) {
+// getSharingChecker lets the members of an ensemble or a series use one checker.
+func (c *Client) getSharingChecker(ctx context.Context, spec *gangpb.JobSpec, isInSeries bool) (*sharingChecker, error) {
 	pinnedHost := ""
 	if spec.IsPinned() {
 		pinnedHost = spec.GetHost()
 	}
-	if checker := c.sharingChecker.Load(); checker != nil && checker.host == pinnedHost && time.Now().Before(checker.expiry) && spec.GetEnsemble() != nil {
+	if checker := c.sharingChecker.Load(); checker != nil && checker.host == pinnedHost && time.Now().Before(checker.expiry) && (isInSeries || spec.GetEnsemble() != nil) {
 		return checker, nil
 	}
 	response, err := c.ListHosts(ctx, &emptypb.Empty{})

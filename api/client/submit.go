@@ -50,6 +50,8 @@ type SubmitOptions struct {
 	OnWarning func(message string)
 	// DryRun validates the job and tests admission without recording it.
 	DryRun bool
+	// IsInSeries reuses for up to a minute what an earlier submission has found about the hosts' file systems and the home directory.
+	IsInSeries bool
 }
 
 // SubmitJob creates a job and uploads its input directory, spec.Roots and what their symbolic links lead to, without the client's credentials and the

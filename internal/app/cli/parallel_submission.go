@@ -72,7 +72,7 @@ func (a *application) submitGroup(ctx context.Context, cluster *client.Client, g
 		if len(group) == 1 { // Only then is there room for a progress line.
 			result.job, result.err = a.submitJob(ctx, cluster, spec, launchOptions{detach: true, outputOnly: outputOnly})
 		} else {
-			result.job, result.err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{IsUnattended: true, OutputOnly: outputOnly})
+			result.job, result.err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{IsUnattended: true, IsInSeries: true, OutputOnly: outputOnly})
 		}
 		return result
 	})

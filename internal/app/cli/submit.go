@@ -91,7 +91,7 @@ func (a *application) validateJobFile(ctx context.Context, cluster *client.Clien
 		var spec *gangpb.JobSpec
 		if spec, result.err = omitDependenciesInFile(jobs, index); result.err == nil {
 			onWarning := func(message string) { result.warnings = append(result.warnings, message) }
-			_, result.err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{DryRun: true, OutputOnly: jobs[index].settings.OutputOnly, OnWarning: onWarning})
+			_, result.err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{DryRun: true, IsInSeries: true, OutputOnly: jobs[index].settings.OutputOnly, OnWarning: onWarning})
 		}
 		return result
 	})

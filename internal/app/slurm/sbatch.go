@@ -268,6 +268,7 @@ func (b *batchSubmission) buildTaskSpec(task *gangpb.ArrayTask) *gangpb.JobSpec 
 func (b *batchSubmission) submitJob(ctx context.Context, spec *gangpb.JobSpec, isDryRun bool) (*gangpb.Job, error) {
 	job, err := b.cluster.SubmitJob(ctx, spec, client.SubmitOptions{
 		Stdin: io.NewSectionReader(strings.NewReader(b.script.text), 0, int64(len(b.script.text))), IsUnattended: true, DryRun: isDryRun,
+		IsInSeries: spec.GetSlurm().GetArray() != nil,
 	})
 	if err == nil && !isDryRun && b.request.createsLogDirectories {
 		createLogDirectories(spec, job.GetNumber())

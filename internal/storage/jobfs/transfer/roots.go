@@ -57,6 +57,8 @@ type RootRequest struct {
 	SharedPaths []string
 	// NamedPaths and PythonPaths are where the job's environment looks for programs and libraries, and for Python's packages.
 	NamedPaths, PythonPaths []string
+	// SoftwareCache, if set, lets several requests share one search of the home directory.
+	SoftwareCache *SoftwareCache
 }
 
 // Layout is the result of FindRoots.
@@ -141,7 +143,7 @@ func FindRoots(ctx context.Context, directory string, request RootRequest, optio
 		if len(f.roots) <= dirformat.MaxRootCount {
 			layout := f.buildLayout()
 			layout.HomeDirectory, layout.WrittenPaths = f.homeDirectory, f.listWrittenPaths()
-			layout.HostTrees = f.listHostTrees(slices.Concat(request.UsedPaths, request.NamedPaths), request.PythonPaths)
+			layout.HostTrees = f.listHostTrees(slices.Concat(request.UsedPaths, request.NamedPaths), request.PythonPaths, request.SoftwareCache)
 			return layout, ctx.Err()
 		}
 		if !f.mergeFileRoots() {

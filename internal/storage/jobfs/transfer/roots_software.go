@@ -1,12 +1,14 @@
 package transfer
 
 import (
+	"cmp"
 	"io/fs"
 	"maps"
 	"os"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/gang-cluster/gang/internal/base/pathname"
 )
@@ -22,7 +24,7 @@ const (
 )
 
 // listHostTrees returns Layout.HostTrees. namedPaths are those of the programs, their libraries and the search paths.
-func (f *rootFinder) listHostTrees(namedPaths, pythonPaths []string) (trees []string) {
+func (f *rootFinder) listHostTrees(namedPaths, pythonPaths []string, cache *SoftwareCache) (trees []string) {
 	candidates := slices.Clone(f.mountedPaths)
 	isExamined := map[string]bool{}
 	for _, name := range namedPaths {
@@ -38,7 +40,7 @@ func (f *rootFinder) listHostTrees(namedPaths, pythonPaths []string) (trees []st
 		}
 	}
 	if f.isInImplicitRoot(f.homeDirectory) {
-		candidates = append(candidates, f.searchPythonEnvironments(f.homeDirectory)...)
+		candidates = append(candidates, cache.findPythonEnvironments(f)...)
 	}
 	writablePaths := slices.Concat(slices.Collect(maps.Keys(f.isRequested)), []string{f.input.root, f.homeDirectory}, f.outputPaths, f.dependencyOutputs)
 	for _, name := range candidates {
@@ -79,6 +81,24 @@ func listPythonPackages(directory string) (packages []string) {
 		}
 	}
 	return packages
+}
+
+// SoftwareCache holds the result of the newest search for Python environments. It is safe for concurrent use, and the zero value is empty.
+type SoftwareCache struct {
+	mu sync.Mutex
+	// key has the paths on which libraries depends.
+	key, libraries []string
+}
+
+// findPythonEnvironments searches the home directory of f, unless c has the result. c may be nil.
+func (c *SoftwareCache) findPythonEnvironments(f *rootFinder) []string {
+	c = cmp.Or(c, &SoftwareCache{})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if key := slices.Concat([]string{f.homeDirectory, f.input.root}, f.input.excludedPaths); !slices.Equal(key, c.key) {
+		c.key, c.libraries = key, f.searchPythonEnvironments(f.homeDirectory)
+	}
+	return c.libraries
 }
 
 // searchPythonEnvironments finds those that a job's script may activate, the shallow ones first.
