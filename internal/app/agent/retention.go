@@ -63,9 +63,7 @@ func (q *retentionQueue) getInventory() *inventory {
 }
 
 func (q *retentionQueue) refreshInventory() {
-	current := &inventory{storeID: q.store.GetID(), jobIDs: slices.Concat(q.store.ListJobs(), q.logs.ListJobs(), q.records.listJobs())}
-	slices.Sort(current.jobIDs)
-	current.jobIDs = slices.Compact(current.jobIDs)
+	current := &inventory{storeID: q.store.GetID(), jobIDs: mergeJobIDs(q.store.ListJobs(), q.logs.ListJobs(), q.records.listJobs())}
 	current.usedBytes, current.freeBytes = q.store.GetUsage()
 	q.inventory.Store(current)
 }
@@ -103,9 +101,15 @@ func (q *retentionQueue) run(ctx context.Context) error {
 		})
 		// Restored managers ask only for the records of the jobs that a session's first report lists.
 		if q.hasUnlistedRecord() {
-			q.refreshInventory()
+			current := *q.getInventory()
+			current.jobIDs = mergeJobIDs(current.jobIDs, q.records.listJobs())
+			q.inventory.Store(&current)
 		}
 	}
+}
+
+func mergeJobIDs(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
 func (q *retentionQueue) hasUnlistedRecord() bool {
