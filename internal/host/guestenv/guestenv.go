@@ -2,7 +2,6 @@
 package guestenv
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -13,14 +12,9 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/host/guestenv/guestprogram"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
-)
-
-// Exit codes of a job whose program did not start, as in a shell.
-const (
-	ExitCannotExecute = 126
-	ExitNotFound      = 127
 )
 
 // BuildSandboxConfig returns the part of a sandbox's configuration that every job has: its owner,
@@ -64,25 +58,6 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 	return config, nil
 }
 
-// MergeEnvironment returns the user's NAME=VALUE entries and the defaults that they do not replace.
-// The user cannot replace the PMI variables, and adds to LD_PRELOAD.
-func MergeEnvironment(defaults, user []string) []string {
-	merged := slices.Clone(defaults)
-	for _, entry := range user {
-		name, value, _ := strings.Cut(entry, "=")
-		index := slices.IndexFunc(merged, func(existing string) bool { return strings.HasPrefix(existing, name+"=") })
-		switch {
-		case index < 0:
-			merged = append(merged, entry)
-		case name == "LD_PRELOAD":
-			merged[index] = entry + ":" + strings.TrimPrefix(merged[index], name+"=")
-		case !strings.HasPrefix(name, "PMI_") && name != "GANG_RANK_COUNT":
-			merged[index] = name + "=" + value
-		}
-	}
-	return merged
-}
-
 // BuildCommand returns the command that runs program with the submitter's process attributes.
 func BuildCommand(spec *gangpb.JobSpec, program *gangpb.Program, environment []string, files []*os.File) sandbox.Command {
 	directory := program.WorkingDirectory
@@ -90,7 +65,7 @@ func BuildCommand(spec *gangpb.JobSpec, program *gangpb.Program, environment []s
 		if !filepath.IsAbs(directory) {
 			directory = spec.WorkingDirectory + "/" + directory // Join would remove a ".." that follows a link.
 		}
-		environment = MergeEnvironment(environment, []string{"PWD=" + filepath.Clean(directory)})
+		environment = guestprogram.MergeEnvironment(environment, []string{"PWD=" + filepath.Clean(directory)})
 	}
 	return sandbox.Command{
 		Path: GetProgramPath(spec, program), Arguments: program.Arguments, Environment: addScratchDirectory(environment, spec.WorkingDirectory), Files: files,
@@ -125,14 +100,6 @@ func GetProgramPath(spec *gangpb.JobSpec, program *gangpb.Program) string {
 		return program.Path
 	}
 	return filepath.Join(spec.WorkingDirectory, program.Path)
-}
-
-// GetLaunchExitCode returns the exit code for an error that wraps sandbox.ErrCannotExecute.
-func GetLaunchExitCode(err error) int32 {
-	if errors.Is(err, fs.ErrNotExist) {
-		return ExitNotFound
-	}
-	return ExitCannotExecute
 }
 
 // FormatWarnings returns a line of standard error for each kind of thing that was discarded with the

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -61,22 +60,6 @@ func TestHiddenAndMissingMountsAreRefused(t *testing.T) {
 	}
 }
 
-func TestMergeEnvironment(t *testing.T) {
-	const defaults = "PMI_RANK=3 OMP_NUM_THREADS=1 LD_PRELOAD=/own.so"
-	for user, expected := range map[string]string{
-		"":                      defaults,
-		"PMI_RANK=0":            defaults,
-		"OMP_NUM_THREADS=4":     "PMI_RANK=3 OMP_NUM_THREADS=4 LD_PRELOAD=/own.so",
-		"LD_PRELOAD=/user.so":   "PMI_RANK=3 OMP_NUM_THREADS=1 LD_PRELOAD=/user.so:/own.so",
-		"OMP=a=b":               defaults + " OMP=a=b",
-		"NAME=first NAME=final": defaults + " NAME=final",
-	} {
-		if actual := strings.Join(MergeEnvironment(strings.Fields(defaults), strings.Fields(user)), " "); actual != expected {
-			t.Errorf("with %q the environment is %q, expected %q", user, actual, expected)
-		}
-	}
-}
-
 func TestProgramPathIsRelativeToWorkingDirectory(t *testing.T) {
 	for path, expected := range map[string]string{"/bin/model": "/bin/model", "./model": "/run/case/model", "../model": "/run/model"} {
 		if actual := GetProgramPath(&gangpb.JobSpec{WorkingDirectory: "/run/case"}, &gangpb.Program{Path: path}); actual != expected {
@@ -92,11 +75,6 @@ func TestExitCodesAreThoseOfAShell(t *testing.T) {
 	} {
 		if code, description := DescribeExit(status); fmt.Sprint(code, " ", description) != expected {
 			t.Errorf("DescribeExit(%+v) = %d, %q, expected %q", status, code, description, expected)
-		}
-	}
-	for cause, expected := range map[error]int32{syscall.ENOENT: ExitNotFound, syscall.EACCES: ExitCannotExecute} {
-		if actual := GetLaunchExitCode(errors.Join(sandbox.ErrCannotExecute, cause)); actual != expected {
-			t.Errorf("the exit code for %v is %d, expected %d", cause, actual, expected)
 		}
 	}
 }

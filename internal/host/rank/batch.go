@@ -18,6 +18,7 @@ import (
 	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/base/cadence"
 	"github.com/gang-cluster/gang/internal/host/guestenv"
+	"github.com/gang-cluster/gang/internal/host/guestenv/guestprogram"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
@@ -66,7 +67,7 @@ func (r *Rank) buildBatchCommand(m *member) sandbox.Command {
 	// The setting that makes Open MPI depend on the agent would keep its own launcher from working.
 	defaults := slices.DeleteFunc(guest.BuildEnvironment(0), func(entry string) bool { return strings.HasPrefix(entry, "PMIX_") })
 	files := m.channels.listGuestFiles()[:pmiDescriptor]
-	command := guestenv.BuildCommand(spec, spec.Programs[0], guestenv.MergeEnvironment(defaults, spec.Environment), files)
+	command := guestenv.BuildCommand(spec, spec.Programs[0], guestprogram.MergeEnvironment(defaults, spec.Environment), files)
 	command.StdinPath = os.DevNull
 	if _, err := os.Stat(r.getBatchStdinPath()); err == nil {
 		command.StdinPath = path.Join(guest.LibraryDirectory, batchStdinName)

@@ -11,6 +11,7 @@ import (
 	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/base/retry"
 	"github.com/gang-cluster/gang/internal/host/guestenv"
+	"github.com/gang-cluster/gang/internal/host/guestenv/guestprogram"
 	"github.com/gang-cluster/gang/internal/host/mpienv"
 	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/host/zone"
@@ -133,7 +134,7 @@ func (r *Rank) buildCommand(m *member) sandbox.Command {
 		CPUCount: int(spec.CpusPerRank), PMILibrary: guest.PMILibraryPath,
 	})...)
 	program := spec.Programs[spec.FindProgramIndex(m.rank)]
-	return guestenv.BuildCommand(spec, program, guestenv.MergeEnvironment(defaults, spec.Environment), m.channels.listGuestFiles())
+	return guestenv.BuildCommand(spec, program, guestprogram.MergeEnvironment(defaults, spec.Environment), m.channels.listGuestFiles())
 }
 
 // listSlotMembers returns the members in the reserved zone.

@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/gang-cluster/gang/guest"
-	"github.com/gang-cluster/gang/internal/host/guestenv"
+	"github.com/gang-cluster/gang/internal/host/guestenv/guestprogram"
 	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
@@ -112,7 +112,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 	}
 	if errors.Is(err, sandbox.ErrCannotExecute) {
 		failure := stepfailure.NewForHost(workerpb.Fatal, r.group.host.Name, err)
-		failure.ExitCode = guestenv.GetLaunchExitCode(err)
+		failure.ExitCode = guestprogram.GetLaunchExitCode(err)
 		return failure
 	}
 	if err != nil {

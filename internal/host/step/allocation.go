@@ -17,7 +17,7 @@ import (
 	"strings"
 
 	"github.com/gang-cluster/gang/guest"
-	"github.com/gang-cluster/gang/internal/host/guestenv"
+	"github.com/gang-cluster/gang/internal/host/guestenv/guestprogram"
 	"github.com/gang-cluster/gang/internal/host/mpienv"
 	"github.com/gang-cluster/gang/internal/host/step/launcher"
 	"github.com/gang-cluster/gang/internal/host/step/slots"
@@ -125,7 +125,7 @@ func (a Allocation) BuildScriptEnvironment(jobEnvironment []string) []string {
 		"NODELIST JOB_NODELIST": launcher.FormatNodes(a.Layout, nodes), "TASKS_PER_NODE": formatCounts(slotCounts),
 		"JOB_CPUS_PER_NODE": formatCounts(cpuCounts), "CPUS_ON_NODE": cpuCounts[0], "PROCID LOCALID NODEID": 0,
 	}), []string{"SLURMD_NODENAME=" + a.getNodeName(0), "PATH=" + launcher.DefaultSearchPath})
-	environment := guestenv.MergeEnvironment(defaults, jobEnvironment)
+	environment := guestprogram.MergeEnvironment(defaults, jobEnvironment)
 	return launcher.SetVariables(environment, "PATH="+CommandDirectory+":"+launcher.GetVariable(environment, "PATH"))
 }
 

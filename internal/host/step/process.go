@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/proctree"
-	"github.com/gang-cluster/gang/internal/host/guestenv"
+	"github.com/gang-cluster/gang/internal/host/guestenv/guestprogram"
 )
 
 // inheritedResources are those whose soft limits a task gets from its launcher.
@@ -92,7 +92,7 @@ func startProgram(path string, arguments []string, attributes *syscall.ProcAttr)
 	return pid, err
 }
 
-func getStartExitCode(err error) int { return int(guestenv.GetLaunchExitCode(err)) }
+func getStartExitCode(err error) int { return int(guestprogram.GetLaunchExitCode(err)) }
 
 func waitForProcess(pid int) (status syscall.WaitStatus) {
 	for {

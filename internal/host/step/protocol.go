@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/host/step/slots"
-	"github.com/gang-cluster/gang/internal/runtime/vnet"
+	"github.com/gang-cluster/gang/internal/runtime/vnet/rankaddress"
 )
 
 // A job's servers outlive an upgrade of its hosts, and its later launchers are of the new release.
@@ -104,7 +104,7 @@ func (c *connection) receive(message any) error { return c.decoder.Decode(messag
 func (c *connection) close() { _ = c.file.Close() }
 
 func getNodeAddress(node, port int) unix.Sockaddr {
-	return &unix.SockaddrInet4{Addr: vnet.GetRankAddress(node).As4(), Port: port}
+	return &unix.SockaddrInet4{Addr: rankaddress.GetAddress(node).As4(), Port: port}
 }
 
 func getServerAddress(layout slots.Layout, slot int) unix.Sockaddr {

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/gang-cluster/gang/guest"
-	"github.com/gang-cluster/gang/internal/host/guestenv"
+	"github.com/gang-cluster/gang/internal/host/guestenv/guestprogram"
 	"github.com/gang-cluster/gang/internal/host/mpienv"
 	"github.com/gang-cluster/gang/internal/host/step/launcher"
 )
@@ -67,7 +67,7 @@ func (s *placedStep) buildTaskSpecs(attributes processAttributes) (specs []*task
 			}), []string{fmt.Sprintf("%s=gang-step/%d/%d", pmiAddressVariable, s.StepNumber, rank)})
 			specs = append(specs, &taskSpec{
 				Arguments: program.Arguments, Directory: program.Directory, SearchPath: program.SearchPath, Attributes: attributes,
-				Environment: launcher.SetVariables(guestenv.MergeEnvironment(defaults, inherited), s.listTaskVariables(rank)...),
+				Environment: launcher.SetVariables(guestprogram.MergeEnvironment(defaults, inherited), s.listTaskVariables(rank)...),
 				HasInput:    s.InputTask == rank || s.InputTask == launcher.AllTasks, KillsLeftovers: s.Dialect == launcher.Slurm,
 				StepNumber: s.StepNumber, Rank: rank, RankCount: len(s.TaskSlots), RanksPerNode: ranksPerNode, ApplicationIndex: program.Index,
 			})

@@ -9,19 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
+	"github.com/gang-cluster/gang/internal/runtime/vnet/rankaddress"
 )
 
-var (
-	rankNetwork     = netip.MustParsePrefix("198.18.0.0/16")
-	loopbackAddress = netip.MustParseAddr("127.0.0.1")
-)
+var loopbackAddress = netip.MustParseAddr("127.0.0.1")
 
 // GetRankAddress returns the virtual address of rank, which must be below 65534.
-func GetRankAddress(rank int) netip.Addr {
-	address := rankNetwork.Addr().As4()
-	binary.BigEndian.PutUint16(address[2:], uint16(rank+1))
-	return netip.AddrFrom4(address)
-}
+func GetRankAddress(rank int) netip.Addr { return rankaddress.GetAddress(rank) }
 
 // GetRankHostname returns the host name that rank sees.
 func GetRankHostname(rank int) string {
@@ -29,12 +23,7 @@ func GetRankHostname(rank int) string {
 }
 
 // getAddressRank returns -1 for an address outside the virtual network.
-func getAddressRank(address netip.Addr) int {
-	if !rankNetwork.Contains(address) {
-		return -1
-	}
-	return int(binary.BigEndian.Uint16(address.AsSlice()[2:])) - 1
-}
+func getAddressRank(address netip.Addr) int { return rankaddress.GetRank(address) }
 
 // parseSockaddr decodes a struct sockaddr_in.
 func parseSockaddr(data []byte) (netip.AddrPort, error) {
