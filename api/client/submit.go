@@ -48,6 +48,8 @@ type SubmitOptions struct {
 	OnProgress func(byteCount int64)
 	// OnWarning receives a message about links whose writable targets are read-only for the job.
 	OnWarning func(message string)
+	// WaitForTurn, if set, precedes the job's creation, which fixes its number and its position in the queue. endTurn follows that.
+	WaitForTurn func() (endTurn func())
 	// DryRun validates the job and tests admission without recording it.
 	DryRun bool
 	// IsInSeries reuses for up to a minute what an earlier submission has found about the hosts' file systems and the home directory.
@@ -93,8 +95,12 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 		}
 	}
 	request := &gangpb.CreateJobRequest{Spec: spec, RequestId: rand.Text(), DryRun: options.DryRun}
+	endTurn := func() {}
+	if options.WaitForTurn != nil {
+		endTurn = options.WaitForTurn()
+	}
 	response, err := c.createJobWithGracePeriod(ctx, request)
-	if err != nil || options.DryRun {
+	if endTurn(); err != nil || options.DryRun {
 		return response.GetJob(), err
 	}
 	job := response.GetJob()

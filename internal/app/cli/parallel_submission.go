@@ -57,7 +57,25 @@ func submitInParallel(count int, submit func(index int) submission) iter.Seq2[in
 	}
 }
 
-// countIndependentBatchJobs returns how many of the first jobs may enter the queue in any order. That of MPI jobs decides which
+// creationOrder keeps the file's order in the queue. Each channel is closed at the end of one job's turn.
+type creationOrder []chan struct{}
+
+func newCreationOrder(count int) creationOrder {
+	order := make(creationOrder, count)
+	for index := range order {
+		order[index] = make(chan struct{})
+	}
+	return order
+}
+
+func (o creationOrder) waitForTurn(index int) (endTurn func()) {
+	if index > 0 {
+		<-o[index-1]
+	}
+	return sync.OnceFunc(func() { close(o[index]) })
+}
+
+// countIndependentBatchJobs returns how many of the first jobs may complete their uploads in any order. That of MPI jobs decides which
 // gets the slots, and a job with dependencies needs their IDs.
 func countIndependentBatchJobs(jobs []fileJob) int {
 	if count := slices.IndexFunc(jobs, func(job fileJob) bool { return !job.spec.IsBatch() || len(job.spec.GetAfter()) > 0 }); count >= 0 {
@@ -67,12 +85,15 @@ func countIndependentBatchJobs(jobs []fileJob) int {
 }
 
 func (a *application) submitGroup(ctx context.Context, cluster *client.Client, group []fileJob) iter.Seq2[int, submission] {
+	order := newCreationOrder(len(group))
 	return submitInParallel(len(group), func(index int) (result submission) {
+		waitForTurn := sync.OnceValue(func() func() { return order.waitForTurn(index) })
+		defer func() { waitForTurn()() }() // The submission may fail before its turn.
 		spec, outputOnly := group[index].spec, group[index].settings.OutputOnly
 		if len(group) == 1 { // Only then is there room for a progress line.
 			result.job, result.err = a.submitJob(ctx, cluster, spec, launchOptions{detach: true, outputOnly: outputOnly})
 		} else {
-			result.job, result.err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{IsUnattended: true, IsInSeries: true, OutputOnly: outputOnly})
+			result.job, result.err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{IsUnattended: true, IsInSeries: true, WaitForTurn: waitForTurn, OutputOnly: outputOnly})
 		}
 		return result
 	})
