@@ -36,8 +36,27 @@ A file that is closed twice around a marker cannot be both before and after it. 
 ## The log
 
 The job's log stream would have been the obvious source for `sbatch -o`. But scripts read their own log, and submitit appends to the same path with `srun --output`. As an ordinary file of the
-job, the log rolls back with the cut, and both work. Replacing it atomically broke `tail -f`, so a log whose old contents are a prefix is extended in place. The whole log is still read and staged
-each time, which is the cost to remove if logs of gigabytes turn out to be usual.
+job, the log rolls back with the cut, and both work. Replacing it atomically broke `tail -f`, so a log whose old contents are a prefix is extended in place.
+
+At first each publication staged the whole log and compared it with the file, and a growing log asks for one every few seconds.
+
+| Option | Result |
+|---|---|
+| Send what follows the previous publication's size | The writer cannot repair a log that the user has truncated or removed |
+| The writer reports the size of each log that has the job's mark | The marks are extended attributes, or need the input ID, which only the stream has |
+| **The writer's record has each log's size and time. It reports those that match, and the export sends the rest if the job has only appended since** | Chosen, for logs of at least 1 MiB, since the record costs a sync |
+
+A log that changes between that report and its extension fails the publication, and the next one sends all of it. The final output is always whole, so it cannot fail that way. So is a log that the job opened with `O_APPEND`
+and without `O_TRUNC`, which goes the way of a shared log and hashes its whole tail.
+
+The time from the commit to `output_published` for one new line in a log of 259 MB, in ms. Three alternating runs of six publications, on four CPUs of a busy machine with a local disk:
+
+| | Median of each run | Worst |
+|---|---|---|
+| Whole log | 807, 699, 698 | 1,056 |
+| Its end | 33, 35, 32 | 168 |
+
+The log was exact after a move and a crash of the job's host.
 
 ## Early cuts
 

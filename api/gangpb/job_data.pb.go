@@ -350,8 +350,10 @@ type DownloadOutputRequest struct {
 	WrittenVersions []uint64 `protobuf:"fixed64,11,rep,packed,name=written_versions,json=writtenVersions" json:"written_versions,omitempty"`
 	// If not 0, only what Job.publication lacks is sent, and the call fails unless this is the job's checkpoint.
 	PublishedCheckpointId uint64 `protobuf:"varint,280,opt,name=published_checkpoint_id,json=publishedCheckpointId" json:"published_checkpoint_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The logs that are still as an earlier publication has left them. Their beginnings may be left out.
+	PublishedLogs []*PublishedLog `protobuf:"bytes,12,rep,name=published_logs,json=publishedLogs" json:"published_logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DownloadOutputRequest) Reset() {
@@ -412,6 +414,66 @@ func (x *DownloadOutputRequest) GetPublishedCheckpointId() uint64 {
 	return 0
 }
 
+func (x *DownloadOutputRequest) GetPublishedLogs() []*PublishedLog {
+	if x != nil {
+		return x.PublishedLogs
+	}
+	return nil
+}
+
+type PublishedLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the job directory.
+	Path          []byte `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishedLog) Reset() {
+	*x = PublishedLog{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishedLog) ProtoMessage() {}
+
+func (x *PublishedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishedLog.ProtoReflect.Descriptor instead.
+func (*PublishedLog) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PublishedLog) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PublishedLog) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data" json:"data,omitempty"`
@@ -424,7 +486,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +498,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +511,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -486,7 +548,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +560,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +573,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadLogsRequest) GetJobId() string {
@@ -550,7 +612,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +624,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +637,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogRecord) GetRank() uint32 {
@@ -617,7 +679,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +691,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +704,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -673,7 +735,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +747,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +760,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteStdinRequest) GetJobId() string {
@@ -738,7 +800,7 @@ type HoldStdinRequest struct {
 
 func (x *HoldStdinRequest) Reset() {
 	*x = HoldStdinRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +812,7 @@ func (x *HoldStdinRequest) String() string {
 func (*HoldStdinRequest) ProtoMessage() {}
 
 func (x *HoldStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +825,7 @@ func (x *HoldStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldStdinRequest.ProtoReflect.Descriptor instead.
 func (*HoldStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldStdinRequest) GetJobId() string {
@@ -784,7 +846,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +858,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +871,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteStdinResponse) GetSize() uint64 {
@@ -837,7 +899,7 @@ type GetStacksRequest struct {
 
 func (x *GetStacksRequest) Reset() {
 	*x = GetStacksRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +911,7 @@ func (x *GetStacksRequest) String() string {
 func (*GetStacksRequest) ProtoMessage() {}
 
 func (x *GetStacksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +924,7 @@ func (x *GetStacksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStacksRequest.ProtoReflect.Descriptor instead.
 func (*GetStacksRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{12}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStacksRequest) GetJobId() string {
@@ -888,7 +950,7 @@ type Stacks struct {
 
 func (x *Stacks) Reset() {
 	*x = Stacks{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +962,7 @@ func (x *Stacks) String() string {
 func (*Stacks) ProtoMessage() {}
 
 func (x *Stacks) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +975,7 @@ func (x *Stacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stacks.ProtoReflect.Descriptor instead.
 func (*Stacks) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stacks) GetRanks() []*RankStacks {
@@ -936,7 +998,7 @@ type RankStacks struct {
 
 func (x *RankStacks) Reset() {
 	*x = RankStacks{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1010,7 @@ func (x *RankStacks) String() string {
 func (*RankStacks) ProtoMessage() {}
 
 func (x *RankStacks) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1023,7 @@ func (x *RankStacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankStacks.ProtoReflect.Descriptor instead.
 func (*RankStacks) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RankStacks) GetRank() uint32 {
@@ -998,7 +1060,7 @@ type ThreadStack struct {
 
 func (x *ThreadStack) Reset() {
 	*x = ThreadStack{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1072,7 @@ func (x *ThreadStack) String() string {
 func (*ThreadStack) ProtoMessage() {}
 
 func (x *ThreadStack) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1085,7 @@ func (x *ThreadStack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadStack.ProtoReflect.Descriptor instead.
 func (*ThreadStack) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ThreadStack) GetProgram() string {
@@ -1062,7 +1124,7 @@ type StackFrame struct {
 
 func (x *StackFrame) Reset() {
 	*x = StackFrame{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1136,7 @@ func (x *StackFrame) String() string {
 func (*StackFrame) ProtoMessage() {}
 
 func (x *StackFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1149,7 @@ func (x *StackFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StackFrame.ProtoReflect.Descriptor instead.
 func (*StackFrame) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StackFrame) GetFunction() string {
@@ -1142,13 +1204,18 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"\xbb\x01\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\"\xf9\x01\n" +
 	"\x15DownloadOutputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12'\n" +
 	"\x0frestored_inputs\x18\n" +
 	" \x03(\fR\x0erestoredInputs\x12)\n" +
 	"\x10written_versions\x18\v \x03(\x06R\x0fwrittenVersions\x127\n" +
-	"\x17published_checkpoint_id\x18\x98\x02 \x01(\x04R\x15publishedCheckpointId\"q\n" +
+	"\x17published_checkpoint_id\x18\x98\x02 \x01(\x04R\x15publishedCheckpointId\x12<\n" +
+	"\x0epublished_logs\x18\f \x03(\v2\x15.gang.v1.PublishedLogR\rpublishedLogs\"A\n" +
+	"\fPublishedLog\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"q\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12.\n" +
 	"\x12published_sequence\x18\x98\x02 \x01(\x04R\x11publishedSequence\x12$\n" +
@@ -1223,7 +1290,7 @@ func file_api_gangpb_job_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_job_data_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_gangpb_job_data_proto_goTypes = []any{
 	(LogStream)(0),                       // 0: gang.v1.LogStream
 	(*CheckSharedDirectoryRequest)(nil),  // 1: gang.v1.CheckSharedDirectoryRequest
@@ -1231,52 +1298,54 @@ var file_api_gangpb_job_data_proto_goTypes = []any{
 	(*UploadInputRequest)(nil),           // 3: gang.v1.UploadInputRequest
 	(*PutFileRequest)(nil),               // 4: gang.v1.PutFileRequest
 	(*DownloadOutputRequest)(nil),        // 5: gang.v1.DownloadOutputRequest
-	(*Chunk)(nil),                        // 6: gang.v1.Chunk
-	(*ReadLogsRequest)(nil),              // 7: gang.v1.ReadLogsRequest
-	(*LogRecord)(nil),                    // 8: gang.v1.LogRecord
-	(*LogBatch)(nil),                     // 9: gang.v1.LogBatch
-	(*WriteStdinRequest)(nil),            // 10: gang.v1.WriteStdinRequest
-	(*HoldStdinRequest)(nil),             // 11: gang.v1.HoldStdinRequest
-	(*WriteStdinResponse)(nil),           // 12: gang.v1.WriteStdinResponse
-	(*GetStacksRequest)(nil),             // 13: gang.v1.GetStacksRequest
-	(*Stacks)(nil),                       // 14: gang.v1.Stacks
-	(*RankStacks)(nil),                   // 15: gang.v1.RankStacks
-	(*ThreadStack)(nil),                  // 16: gang.v1.ThreadStack
-	(*StackFrame)(nil),                   // 17: gang.v1.StackFrame
-	(*GetTimelineRequest)(nil),           // 18: gang.v1.GetTimelineRequest
-	(*emptypb.Empty)(nil),                // 19: google.protobuf.Empty
-	(*Timeline)(nil),                     // 20: gang.v1.Timeline
+	(*PublishedLog)(nil),                 // 6: gang.v1.PublishedLog
+	(*Chunk)(nil),                        // 7: gang.v1.Chunk
+	(*ReadLogsRequest)(nil),              // 8: gang.v1.ReadLogsRequest
+	(*LogRecord)(nil),                    // 9: gang.v1.LogRecord
+	(*LogBatch)(nil),                     // 10: gang.v1.LogBatch
+	(*WriteStdinRequest)(nil),            // 11: gang.v1.WriteStdinRequest
+	(*HoldStdinRequest)(nil),             // 12: gang.v1.HoldStdinRequest
+	(*WriteStdinResponse)(nil),           // 13: gang.v1.WriteStdinResponse
+	(*GetStacksRequest)(nil),             // 14: gang.v1.GetStacksRequest
+	(*Stacks)(nil),                       // 15: gang.v1.Stacks
+	(*RankStacks)(nil),                   // 16: gang.v1.RankStacks
+	(*ThreadStack)(nil),                  // 17: gang.v1.ThreadStack
+	(*StackFrame)(nil),                   // 18: gang.v1.StackFrame
+	(*GetTimelineRequest)(nil),           // 19: gang.v1.GetTimelineRequest
+	(*emptypb.Empty)(nil),                // 20: google.protobuf.Empty
+	(*Timeline)(nil),                     // 21: gang.v1.Timeline
 }
 var file_api_gangpb_job_data_proto_depIdxs = []int32{
-	0,  // 0: gang.v1.ReadLogsRequest.held_streams:type_name -> gang.v1.LogStream
-	0,  // 1: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
-	8,  // 2: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
-	15, // 3: gang.v1.Stacks.ranks:type_name -> gang.v1.RankStacks
-	16, // 4: gang.v1.RankStacks.threads:type_name -> gang.v1.ThreadStack
-	17, // 5: gang.v1.ThreadStack.frames:type_name -> gang.v1.StackFrame
-	3,  // 6: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
-	5,  // 7: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
-	7,  // 8: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
-	10, // 9: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
-	11, // 10: gang.v1.JobData.HoldStdin:input_type -> gang.v1.HoldStdinRequest
-	4,  // 11: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
-	18, // 12: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
-	13, // 13: gang.v1.JobData.GetStacks:input_type -> gang.v1.GetStacksRequest
-	1,  // 14: gang.v1.JobData.CheckSharedDirectory:input_type -> gang.v1.CheckSharedDirectoryRequest
-	19, // 15: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
-	6,  // 16: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
-	9,  // 17: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
-	12, // 18: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
-	19, // 19: gang.v1.JobData.HoldStdin:output_type -> google.protobuf.Empty
-	19, // 20: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
-	20, // 21: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
-	14, // 22: gang.v1.JobData.GetStacks:output_type -> gang.v1.Stacks
-	2,  // 23: gang.v1.JobData.CheckSharedDirectory:output_type -> gang.v1.CheckSharedDirectoryResponse
-	15, // [15:24] is the sub-list for method output_type
-	6,  // [6:15] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	6,  // 0: gang.v1.DownloadOutputRequest.published_logs:type_name -> gang.v1.PublishedLog
+	0,  // 1: gang.v1.ReadLogsRequest.held_streams:type_name -> gang.v1.LogStream
+	0,  // 2: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
+	9,  // 3: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
+	16, // 4: gang.v1.Stacks.ranks:type_name -> gang.v1.RankStacks
+	17, // 5: gang.v1.RankStacks.threads:type_name -> gang.v1.ThreadStack
+	18, // 6: gang.v1.ThreadStack.frames:type_name -> gang.v1.StackFrame
+	3,  // 7: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
+	5,  // 8: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
+	8,  // 9: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
+	11, // 10: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
+	12, // 11: gang.v1.JobData.HoldStdin:input_type -> gang.v1.HoldStdinRequest
+	4,  // 12: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
+	19, // 13: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
+	14, // 14: gang.v1.JobData.GetStacks:input_type -> gang.v1.GetStacksRequest
+	1,  // 15: gang.v1.JobData.CheckSharedDirectory:input_type -> gang.v1.CheckSharedDirectoryRequest
+	20, // 16: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
+	7,  // 17: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
+	10, // 18: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
+	13, // 19: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
+	20, // 20: gang.v1.JobData.HoldStdin:output_type -> google.protobuf.Empty
+	20, // 21: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
+	21, // 22: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
+	15, // 23: gang.v1.JobData.GetStacks:output_type -> gang.v1.Stacks
+	2,  // 24: gang.v1.JobData.CheckSharedDirectory:output_type -> gang.v1.CheckSharedDirectoryResponse
+	16, // [16:25] is the sub-list for method output_type
+	7,  // [7:16] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_data_proto_init() }
@@ -1291,7 +1360,7 @@ func file_api_gangpb_job_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_data_proto_rawDesc), len(file_api_gangpb_job_data_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -65,7 +65,7 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 
 func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.DeliverOutputRequest) (response *gangpb.DeliverOutputResponse, err error) {
 	if request.DiscardsOriginals {
-		return delivery.WriteOutput(ctx, request, func(context.Context, io.Writer, [][]byte) error { return nil })
+		return delivery.WriteOutput(ctx, request, func(context.Context, io.Writer, *gangpb.DownloadOutputRequest) error { return nil })
 	}
 	job, publication := request.Job, newPublication(request)
 	if !job.State.IsFinal() {
@@ -78,13 +78,16 @@ func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.Delive
 		return nil, err
 	}
 	defer release()
-	response, err = delivery.WriteOutput(ctx, request, func(ctx context.Context, w io.Writer, restoredInputs [][]byte) error {
+	response, err = delivery.WriteOutput(ctx, request, func(ctx context.Context, w io.Writer, download *gangpb.DownloadOutputRequest) error {
 		if err := s.checkDeliveryIsCurrent(ctx, job); err != nil {
 			return err
 		}
+		if publication != nil {
+			publication.LogSizes = indexLogSizes(download.GetPublishedLogs())
+		}
 		var exportErr error
 		err := s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
-			exportErr = s.exportOutput(ctx, job, image, w, restoredInputs, jobfs.Additions{Publication: publication})
+			exportErr = s.exportOutput(ctx, job, image, w, download.GetRestoredInputs(), jobfs.Additions{Publication: publication})
 			return exportErr
 		})
 		if errors.Is(exportErr, syscall.EPIPE) {

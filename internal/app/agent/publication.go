@@ -25,6 +25,15 @@ func newPublication(request *gangpb.DeliverOutputRequest) *jobfs.Publication {
 	}
 }
 
+// indexLogSizes returns jobfs.Publication.LogSizes.
+func indexLogSizes(logs []*gangpb.PublishedLog) map[string]uint64 {
+	sizes := map[string]uint64{}
+	for _, log := range logs {
+		sizes[string(log.GetPath())] = log.GetSizeBytes()
+	}
+	return sizes
+}
+
 // hasPublishedPaths is false for a job that merely may connect to the outside, and has not.
 func (a *agent) hasPublishedPaths(ctx context.Context, job *gangpb.Job) (hasPaths bool, err error) {
 	if !worker.GetPublishedPaths(job.Spec).IsEmpty() {

@@ -35,7 +35,7 @@ var ErrStalled = errors.New("the file system of the output directory does not an
 var stalledWriterCounts sync.Map
 
 // ExportFunc writes the stream of jobfs.ExportChanges.
-type ExportFunc func(ctx context.Context, w io.Writer, restoredInputs [][]byte) error
+type ExportFunc func(ctx context.Context, w io.Writer, download *gangpb.DownloadOutputRequest) error
 
 // WriteOutput applies the stream that export writes to the job's output directory, with the rights of the job's
 // owner. It writes nothing unless the directory is the one that the submitter marked. It calls export once it
@@ -120,7 +120,7 @@ func (w *outputWriter) sendInput(ctx context.Context, request *gangpb.DeliverOut
 	if unlimitedMessages.UnmarshalFrom(w.messages, download) != nil {
 		return syscall.EPIPE
 	}
-	return export(ctx, w.stdin, download.GetRestoredInputs())
+	return export(ctx, w.stdin, download)
 }
 
 func (w *outputWriter) readResult(inputErr error, response *gangpb.DeliverOutputResponse) error {

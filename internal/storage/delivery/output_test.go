@@ -45,7 +45,7 @@ func writeResult(t *testing.T, job *gangpb.Job) error {
 	t.Helper()
 	source := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(source, "result"), bytes.Repeat([]byte("x"), 1<<20), 0o644))
-	_, err := WriteOutput(t.Context(), &gangpb.DeliverOutputRequest{Job: job}, func(_ context.Context, w io.Writer, _ [][]byte) error {
+	_, err := WriteOutput(t.Context(), &gangpb.DeliverOutputRequest{Job: job}, func(_ context.Context, w io.Writer, _ *gangpb.DownloadOutputRequest) error {
 		return transfer.PackInput(t.Context(), source, w, transfer.PackOptions{})
 	})
 	return err
@@ -128,7 +128,7 @@ func TestOutputBypassesAnotherUsersDirectoryUnlessAGroupCanWriteIt(t *testing.T)
 	check(t, errors.Join(os.MkdirAll(filepath.Join(source, "lib", "inner", "cache"), 0o755), os.MkdirAll(filepath.Join(directory, "lib", "inner"), 0o755)))
 	check(t, errors.Join(os.Chmod(filepath.Join(directory, "lib"), 0o755), os.Chmod(filepath.Join(directory, "lib", "inner"), 0o775)))
 	write := func() error {
-		_, err := WriteOutput(t.Context(), &gangpb.DeliverOutputRequest{Job: job}, func(ctx context.Context, w io.Writer, _ [][]byte) error {
+		_, err := WriteOutput(t.Context(), &gangpb.DeliverOutputRequest{Job: job}, func(ctx context.Context, w io.Writer, _ *gangpb.DownloadOutputRequest) error {
 			return transfer.PackInput(ctx, source, w, transfer.PackOptions{})
 		})
 		return err

@@ -93,12 +93,12 @@ func applyOutput(request *gangpb.DeliverOutputRequest, stdin *bufio.Reader, onPr
 		return summary, err
 	}
 	defer lease.Release()
-	restoredInputs, err := lease.ListDisplacedInputs()
+	download, err := buildDownloadRequest(lease)
 	// The user may have replaced the directory during the wait for a lease.
 	if err := errors.Join(err, checkDirectory()); err != nil {
 		return summary, err
 	}
-	if _, err := protodelim.MarshalTo(os.Stdout, &gangpb.DownloadOutputRequest{RestoredInputs: restoredInputs}); err != nil {
+	if _, err := protodelim.MarshalTo(os.Stdout, download); err != nil {
 		return summary, err
 	}
 	options := BuildApplyOptions(job, directory)
@@ -114,6 +114,17 @@ func applyOutput(request *gangpb.DeliverOutputRequest, stdin *bufio.Reader, onPr
 		return checkRootOwnership(other)
 	}
 	return lease.ApplyChanges(ctx, stdin, options)
+}
+
+// buildDownloadRequest describes what earlier transfers have left in the lease's directory.
+func buildDownloadRequest(lease *transfer.Lease) (*gangpb.DownloadOutputRequest, error) {
+	restoredInputs, inputsErr := lease.ListDisplacedInputs()
+	logSizes, logsErr := lease.ListPublishedLogs()
+	download := &gangpb.DownloadOutputRequest{RestoredInputs: restoredInputs}
+	for jobPath, size := range logSizes {
+		download.PublishedLogs = append(download.PublishedLogs, &gangpb.PublishedLog{Path: []byte(jobPath), SizeBytes: size})
+	}
+	return download, cmp.Or(inputsErr, logsErr)
 }
 
 // discardOriginals needs no token, because only the job's own record names what it deletes.

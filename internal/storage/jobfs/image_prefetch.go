@@ -46,6 +46,8 @@ type SavedFile struct {
 	Image sparse.Reader
 	// Extent ends with the file.
 	Extent sparse.Extent
+	// StartOffset is the page-aligned offset in the file from which it is read.
+	StartOffset uint64
 }
 
 func GetFileExtent(node *Inode) sparse.Extent {
@@ -92,7 +94,7 @@ func NewFilePrefetcher(ctx context.Context, files []SavedFile) *filePrefetcher {
 
 // listReads returns a task for each part of the file, and one for its end.
 func (f SavedFile) listReads(ctx context.Context) (reads []func() filePart) {
-	pages := sparse.Extent{Offset: f.Extent.Offset, Length: (f.Extent.Length + sparse.PageSize - 1) &^ (sparse.PageSize - 1)}
+	pages := sparse.Extent{Offset: f.Extent.Offset + f.StartOffset, Length: (f.Extent.Length - f.StartOffset + sparse.PageSize - 1) &^ (sparse.PageSize - 1)}
 	extents, err := f.Image.ListExtents(ctx, pages)
 	for _, listed := range extents {
 		end := min(listed.End(), f.Extent.End())

@@ -35,7 +35,7 @@ func (a Additions) addToTree(t *Tree) (contents map[*Inode]SavedFile, warnings [
 	contents, warnings = map[*Inode]SavedFile{}, a.Warnings
 	for _, file := range a.Files {
 		if node := t.createFileWithParents(file.Path, file.Permissions, file.ModificationTime); node != nil {
-			node.size, contents[node] = file.Extent.Length, SavedFile{file.Image, file.Extent}
+			node.size, contents[node] = file.Extent.Length, SavedFile{Image: file.Image, Extent: file.Extent}
 		} else {
 			warnings = append(warnings, fmt.Sprintf("skipped %q: the job directory has another type of file there", file.Path))
 		}

@@ -47,7 +47,7 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	for _, entry := range finder.Changes.ListFiles() {
 		file, isAdded := addedContents[finder.files[entry]]
 		if !isAdded {
-			file = SavedFile{image, GetFileExtent(finder.files[entry])}
+			file = SavedFile{Image: image, Extent: GetFileExtent(finder.files[entry]), StartOffset: entry.GetPublishedSize() &^ (sparse.PageSize - 1)}
 			file.Extent.Length = entry.Size
 		}
 		files = append(files, file)

@@ -22,6 +22,8 @@ type Publication struct {
 	// A file that was closed, opened again and overwritten has lost its closed version. The files that were closed after it wait for it.
 	// With PublishesOpenFiles it is published as it is, if a file or a message to the outside may wait.
 	PublishesOpenFiles bool
+	// LogSizes is the result of transfer.Lease.ListPublishedLogs.
+	LogSizes map[string]uint64
 
 	// Result is set by the export.
 	Result PublicationResult
@@ -96,6 +98,9 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder) {
 			e.isNew = e.sequence == 0 || max(e.sequence, state.changeSequence) > published || state.isOpen || len(e.node.Links) > 1
 		case e.IsLog:
 			e.isNew = max(e.sequence, state.changeSequence) > p.Sequence
+			if size := p.LogSizes[name]; max(e.sequence, state.rewriteSequence) <= p.Sequence && p.Sequence > 0 && size <= e.Size && e.AppendOffset == nil && len(e.node.Links) == 1 {
+				e.PublishedSize = size
+			}
 		case e.node.Children != nil:
 			e.isNew = isPublished(name) && (max(e.sequence, state.changeSequence) > published || e.IsRestoredInput && published == 0)
 		default:

@@ -28,6 +28,8 @@ type publishingJob struct {
 	keepsOutputBefore    time.Time
 	unwritten            UnwrittenVersions
 	expectedWarningCount int
+	// streamBytes is the size of the newest publication.
+	streamBytes int
 }
 
 func startPublishingJob(t *testing.T, files map[string]string, paths PublishedPaths) *publishingJob {
@@ -51,7 +53,9 @@ func (j *publishingJob) publish(publication Publication) string {
 	lease := Must(transfer.AcquireLease(context.Background(), j.WorkingDirectory, "job", nil))
 	defer lease.Release()
 	var stream bytes.Buffer
+	publication.LogSizes = Must(lease.ListPublishedLogs())
 	Check(ExportChangesWith(context.Background(), j.MergeImages(), Additions{Publication: &publication}, &stream, Must(lease.ListDisplacedInputs())...))
+	j.streamBytes = stream.Len()
 	var names []string
 	for _, entry := range Must(transfer.NewStreamReader(context.Background(), bytes.NewReader(stream.Bytes())).ReadListing(1 << 20)).Entries {
 		if !entry.IsOmitted && !dirformat.IsDirectory(entry.Mode) {
@@ -191,6 +195,53 @@ func TestLogIsExtendedInPlace(t *testing.T) {
 	Check(unix.Close(descriptor))
 	j.publish(Publication{IsFinal: true})
 	ExpectEqual(t, "the log that a reader follows", string(Must(readDescriptor(int(follower.Fd())))), "one two three")
+}
+
+func TestLargeLogIsSentWholeOnlyAfterARewriteOrAnEdit(t *testing.T) {
+	const initialBytes = 1<<20 + 5
+	j := startPublishingJob(t, nil, PublishedPaths{Logs: []string{"log"}})
+	descriptor := j.openAndWrite("log", unix.O_CREAT, strings.Repeat("x", initialBytes))
+	defer unix.Close(descriptor)
+	j.expectPublished("log")
+	for _, step := range []struct {
+		jobScript, hostScript string
+		isWhole               bool
+	}{
+		{"echo first >>log", "true", false},
+		{"seq 2000 >>log", "true", false},
+		{"printf y | dd of=log conv=notrunc status=none; echo rewritten >>log", "true", true},
+		{"echo second >>log", "true", false},
+		{"truncate -s -3 log; echo shortened >>log", "true", true},
+		{"echo third >>log", "truncate -s 10 log", true},
+		{"echo fourth >>log", "rm log", true},
+		{"sed -i s/y/z/ log; echo replaced >>log", "true", true},
+	} {
+		j.mounts[1].RunScript(t, step.jobScript)
+		RunOnHost(j.WorkingDirectory, step.hostScript)
+		j.expectPublished("log")
+		ExpectEqual(t, "whether the whole log is sent after "+step.jobScript, j.streamBytes > initialBytes, step.isWhole)
+		ExpectEqual(t, "whether the published log is the job's after "+step.jobScript, j.readPublished("log") == j.mounts[0].ReadText("log"), true)
+	}
+}
+
+func TestLogThatIsEditedDuringItsPublicationIsNotReplacedByItsEnd(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{Logs: []string{"log"}})
+	descriptor := j.openAndWrite("log", unix.O_CREAT, strings.Repeat("x", 1<<20))
+	defer unix.Close(descriptor)
+	j.expectPublished("log")
+	Must(unix.Write(descriptor, []byte("end")))
+	j.Checkpoint(j.mounts...)
+	lease := Must(transfer.AcquireLease(t.Context(), j.WorkingDirectory, "job", nil))
+	var stream bytes.Buffer
+	publication := &Publication{Paths: j.publishedPaths, Sequence: j.sequence, LogSizes: Must(lease.ListPublishedLogs())}
+	Check(ExportChangesWith(t.Context(), j.MergeImages(), Additions{Publication: publication}, &stream))
+	RunOnHost(j.WorkingDirectory, "rm log")
+	_, err := lease.ApplyChanges(t.Context(), &stream, transfer.ApplyOptions{WorkingDirectory: j.WorkingDirectory, HasLiveWorkingDirectory: true})
+	if lease.Release(); err == nil || j.readPublished("log") != "absent" {
+		t.Fatalf("error %v and %d bytes at the path, expected an error and no file", err, len(j.readPublished("log")))
+	}
+	j.expectPublished("log")
+	ExpectEqual(t, "whether the next publication has the whole log", j.readPublished("log") == strings.Repeat("x", 1<<20)+"end", true)
 }
 
 func TestPublishedRemovalIsNotRepeated(t *testing.T) {

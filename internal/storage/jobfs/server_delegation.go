@@ -72,7 +72,7 @@ func (s *Server) applyDelegatedCreation(c *call, create *jobfspb.Create) error {
 	node.inheritGroup(parent)
 	s.tree.beginEntryChange(parent, string(create.Name))
 	s.tree.addLink(parent, string(create.Name), node, create.Time)
-	s.markContentsChanged(c, node, 0, 0, create.Time)
+	s.markContentsChanged(c, node, 0, 0, 0, create.Time)
 	s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
 	defer recordLiveCreation(parent, node, create)
 	return s.openInode(c, node, create.Open)

@@ -114,8 +114,9 @@ func (s *Server) recordWrites(c *call, record *jobfspb.WriteRecord) error {
 		c.mount = &attachment{} // The last writer's mount was closed during its write.
 	}
 	start, end := written.GetBounds()
+	previousSize := node.size
 	node.size = max(node.size, end)
-	s.markContentsChanged(c, node, start, end, record.Time)
+	s.markContentsChanged(c, node, start, end, previousSize, record.Time)
 	s.assignExtents(node, written, c.session)
 	if !s.hasExtentCapacity(node) {
 		c.session.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: node.number}}, nil)

@@ -107,8 +107,9 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 		node.beginAppends()
 	}
 	for _, part := range parts {
+		previousSize := node.size
 		node.size = max(node.size, part.End)
-		s.markContentsChanged(c, node, part.Start, part.End, write.Time)
+		s.markContentsChanged(c, node, part.Start, part.End, previousSize, write.Time)
 		s.assignExtents(node, extentmap.Map{{Start: part.Start, End: part.End}}, nil)
 		if part.End-part.Start == uint64(len(data)) {
 			s.storage.writeAt(node.Slot, c.payload, offset)
@@ -149,11 +150,11 @@ func (s *Server) unlockAppends(mount *attachment, node *Inode) {
 }
 
 // markContentsChanged does the accounting for a change of [start, end) by c. node has its new size.
-func (s *Server) markContentsChanged(c *call, node *Inode, start, end uint64, now int64) {
+func (s *Server) markContentsChanged(c *call, node *Inode, start, end, previousSize uint64, now int64) {
 	node.Version++
 	node.markModified(now)
 	node.endAppends(start, false)
-	s.recordContentChange(c, node, start)
+	s.recordContentChange(c, node, start, previousSize)
 	invalidateChangedMappings(c, node, start, end)
 }
 
@@ -168,9 +169,9 @@ func (s *Server) resizeFile(c *call, node *Inode, size uint64) error {
 		s.truncateBaseFile(node)
 	}
 	node.endAppends(size, true)
-	start, end := min(size, node.size), max(size, node.size)
+	previousSize := node.size
 	s.setFileSize(node, size)
-	s.markContentsChanged(c, node, start, end, time.Now().UnixNano())
+	s.markContentsChanged(c, node, min(size, previousSize), max(size, previousSize), previousSize, time.Now().UnixNano())
 	return nil
 }
 

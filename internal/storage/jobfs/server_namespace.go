@@ -121,7 +121,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	if !dirformat.IsRegular(node.Mode) {
 		s.recordNewName(c.node, create.Name)
 	} else {
-		s.markContentsChanged(c, node, 0, 0, now)
+		s.markContentsChanged(c, node, 0, 0, 0, now)
 		if create.Open != nil {
 			s.delegateDirectory(c)
 			defer recordLiveCreation(c.node, node, create)

@@ -53,8 +53,8 @@ func (p PublishedPaths) contains(jobPath string) bool {
 
 // closeState is jobfspb.CloseState.
 type closeState struct {
-	sequence, firstSequence, changeSequence, closedSize uint64
-	isOpen, isOverwritten                               bool
+	sequence, firstSequence, changeSequence, rewriteSequence, closedSize uint64
+	isOpen, isOverwritten                                                bool
 }
 
 func (state closeState) encode() *jobfspb.CloseState {
@@ -63,12 +63,12 @@ func (state closeState) encode() *jobfspb.CloseState {
 	}
 	return &jobfspb.CloseState{
 		Sequence: state.sequence, FirstSequence: state.firstSequence, ChangeSequence: state.changeSequence, ClosedSize: state.closedSize,
-		IsOpen: state.isOpen, IsOverwritten: state.isOverwritten,
+		IsOpen: state.isOpen, IsOverwritten: state.isOverwritten, RewriteSequence: state.rewriteSequence,
 	}
 }
 
 func decodeCloseState(saved *jobfspb.CloseState) closeState {
-	return closeState{saved.GetSequence(), saved.GetFirstSequence(), saved.GetChangeSequence(), saved.GetClosedSize(), saved.GetIsOpen(), saved.GetIsOverwritten()}
+	return closeState{saved.GetSequence(), saved.GetFirstSequence(), saved.GetChangeSequence(), saved.GetRewriteSequence(), saved.GetClosedSize(), saved.GetIsOpen(), saved.GetIsOverwritten()}
 }
 
 // publicationState is what a server knows of the progress of publication. Its numbers are sequences.
@@ -165,12 +165,14 @@ func (s *Server) recordCompletion(node *Inode, sequence uint64) {
 }
 
 // recordContentChange follows a change of node from the offset start on.
-func (s *Server) recordContentChange(c *call, node *Inode, start uint64) {
+func (s *Server) recordContentChange(c *call, node *Inode, start, previousSize uint64) {
 	if !s.publication.isTracking {
 		return
 	}
 	state := &node.closeState
-	state.changeSequence = s.tree.takeSequence()
+	if state.changeSequence = s.tree.takeSequence(); start < previousSize {
+		state.rewriteSequence = state.changeSequence
+	}
 	// A creation or truncation precedes the open that it is part of. A handle may be from an incarnation that tracked no closes.
 	if state.isOpen = state.isOpen || c.request.GetOpen() != nil || c.request.GetCreate().GetOpen() != nil || s.hasWriter(node); !state.isOpen {
 		s.recordCompletion(node, 0)

@@ -603,8 +603,10 @@ type CloseState struct {
 	// It is open for writing, and with is_overwritten has since changed below closed_size.
 	IsOpen        bool `protobuf:"varint,5,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
 	IsOverwritten bool `protobuf:"varint,6,opt,name=is_overwritten,json=isOverwritten,proto3" json:"is_overwritten,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its latest change that was not an append.
+	RewriteSequence uint64 `protobuf:"fixed64,7,opt,name=rewrite_sequence,json=rewriteSequence,proto3" json:"rewrite_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CloseState) Reset() {
@@ -677,6 +679,13 @@ func (x *CloseState) GetIsOverwritten() bool {
 		return x.IsOverwritten
 	}
 	return false
+}
+
+func (x *CloseState) GetRewriteSequence() uint64 {
+	if x != nil {
+		return x.RewriteSequence
+	}
+	return 0
 }
 
 // Link is a directory entry, stored with the inode that it names.
@@ -1501,6 +1510,8 @@ type Entry struct {
 	IsOmitted bool `protobuf:"varint,100,opt,name=is_omitted,json=isOmitted,proto3" json:"is_omitted,omitempty"`
 	// For an output file: it is extended in place, if its path has its beginning.
 	IsLog bool `protobuf:"varint,101,opt,name=is_log,json=isLog,proto3" json:"is_log,omitempty"`
+	// With is_log, if not 0: the size of the version that its path has. The stream lacks the whole pages before this offset.
+	PublishedSize uint64 `protobuf:"varint,103,opt,name=published_size,json=publishedSize,proto3" json:"published_size,omitempty"`
 	// For an output file: if not 0, it is equal only for the same version of the same job at the same path.
 	VersionKey uint64 `protobuf:"fixed64,102,opt,name=version_key,json=versionKey,proto3" json:"version_key,omitempty"`
 	// For an input directory with a live base: the true path of that.
@@ -1707,6 +1718,13 @@ func (x *Entry) GetIsLog() bool {
 		return x.IsLog
 	}
 	return false
+}
+
+func (x *Entry) GetPublishedSize() uint64 {
+	if x != nil {
+		return x.PublishedSize
+	}
+	return 0
 }
 
 func (x *Entry) GetVersionKey() uint64 {
@@ -2136,7 +2154,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\vUnseenLinks\x12-\n" +
 	"\x04file\x18\x01 \x01(\v2\x19.gang.jobfs.BaseReferenceR\x04file\x12\x1d\n" +
 	"\n" +
-	"link_count\x18\x02 \x01(\rR\tlinkCount\"\xd9\x01\n" +
+	"link_count\x18\x02 \x01(\rR\tlinkCount\"\x84\x02\n" +
 	"\n" +
 	"CloseState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12\x1f\n" +
@@ -2145,7 +2163,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x03 \x01(\x06R\rfirstSequence\x12'\n" +
 	"\x0fchange_sequence\x18\x04 \x01(\x06R\x0echangeSequence\x12\x17\n" +
 	"\ais_open\x18\x05 \x01(\bR\x06isOpen\x12%\n" +
-	"\x0eis_overwritten\x18\x06 \x01(\bR\risOverwritten\"\xf4\x01\n" +
+	"\x0eis_overwritten\x18\x06 \x01(\bR\risOverwritten\x12)\n" +
+	"\x10rewrite_sequence\x18\a \x01(\x06R\x0frewriteSequence\"\xf4\x01\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
@@ -2222,8 +2241,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vis_appended\x18\x05 \x01(\bR\n" +
 	"isAppended\x12#\n" +
-	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\xe2\n" +
-	"\n" +
+	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\x89\v\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -2247,7 +2265,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\fshared_input\x18F \x01(\rR\vsharedInput\x12\x1d\n" +
 	"\n" +
 	"is_omitted\x18d \x01(\bR\tisOmitted\x12\x15\n" +
-	"\x06is_log\x18e \x01(\bR\x05isLog\x12\x1f\n" +
+	"\x06is_log\x18e \x01(\bR\x05isLog\x12%\n" +
+	"\x0epublished_size\x18g \x01(\x04R\rpublishedSize\x12\x1f\n" +
 	"\vversion_key\x18f \x01(\x06R\n" +
 	"versionKey\x12\x1b\n" +
 	"\tbase_path\x18P \x01(\fR\bbasePath\x12*\n" +

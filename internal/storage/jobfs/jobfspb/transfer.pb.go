@@ -305,6 +305,8 @@ type OutputRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many of the job's directory moves the marks and this record have followed.
 	FollowedMoveCount uint32 `protobuf:"varint,51,opt,name=followed_move_count,json=followedMoveCount,proto3" json:"followed_move_count,omitempty"`
+	// The local path, size and modification time of each large log, as the newest publication has left it.
+	PublishedLogs []*Entry `protobuf:"bytes,52,rep,name=published_logs,json=publishedLogs,proto3" json:"published_logs,omitempty"`
 	// The inputs that were overwritten or removed, with the source_symlink_target that was found there.
 	DisplacedInputs []*Entry `protobuf:"bytes,1,rep,name=displaced_inputs,json=displacedInputs,proto3" json:"displaced_inputs,omitempty"`
 	// The marks that cannot be extended attributes.
@@ -359,6 +361,13 @@ func (x *OutputRecord) GetFollowedMoveCount() uint32 {
 		return x.FollowedMoveCount
 	}
 	return 0
+}
+
+func (x *OutputRecord) GetPublishedLogs() []*Entry {
+	if x != nil {
+		return x.PublishedLogs
+	}
+	return nil
 }
 
 func (x *OutputRecord) GetDisplacedInputs() []*Entry {
@@ -670,9 +679,10 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\x11modification_time\x18\x03 \x01(\x03R\x10modificationTime\x12\x1e\n" +
 	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
 	"\t_group_idB\x06\n" +
-	"\x04kind\"\x94\x04\n" +
+	"\x04kind\"\xce\x04\n" +
 	"\fOutputRecord\x12.\n" +
-	"\x13followed_move_count\x183 \x01(\rR\x11followedMoveCount\x12<\n" +
+	"\x13followed_move_count\x183 \x01(\rR\x11followedMoveCount\x128\n" +
+	"\x0epublished_logs\x184 \x03(\v2\x11.gang.jobfs.EntryR\rpublishedLogs\x12<\n" +
 	"\x10displaced_inputs\x18\x01 \x03(\v2\x11.gang.jobfs.EntryR\x0fdisplacedInputs\x123\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\x05marks\x123\n" +
 	"\aupdates\x18\x03 \x03(\v2\x19.gang.jobfs.Record.UpdateR\aupdates\x128\n" +
@@ -715,18 +725,19 @@ var file_internal_storage_jobfs_jobfspb_transfer_proto_depIdxs = []int32{
 	5,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
 	5,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
 	6,  // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
-	5,  // 7: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
-	4,  // 8: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
-	3,  // 9: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
-	5,  // 10: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
-	4,  // 11: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
-	5,  // 12: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
-	5,  // 13: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 7: gang.jobfs.OutputRecord.published_logs:type_name -> gang.jobfs.Entry
+	5,  // 8: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
+	4,  // 9: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
+	3,  // 10: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
+	5,  // 11: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
+	4,  // 12: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
+	5,  // 13: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
+	5,  // 14: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_transfer_proto_init() }

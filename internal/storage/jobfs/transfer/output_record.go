@@ -34,6 +34,7 @@ type outputRecord struct {
 	originals         map[string]bool
 	appliedRemovals   map[uint64]bool
 	appends           map[string]*jobfspb.OutputRecord_Mark
+	publishedLogs     map[string]*jobfspb.Entry
 	followedMoveCount int
 	// saved is the encoding of what the directory has.
 	saved []byte
@@ -56,7 +57,7 @@ func (l *Lease) loadRecord() (*outputRecord, error) {
 	r := &outputRecord{
 		displacedInputs: map[string]*jobfspb.Entry{}, followedLinks: map[string]*jobfspb.Entry{}, writtenRoots: map[string]bool{}, originals: map[string]bool{},
 		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{}, appliedRemovals: map[uint64]bool{},
-		appends: map[string]*jobfspb.OutputRecord_Mark{},
+		appends: map[string]*jobfspb.OutputRecord_Mark{}, publishedLogs: map[string]*jobfspb.Entry{},
 	}
 	contents, err := l.root.readFile(recordFilePrefix+l.jobKey, maxListingBytes)
 	attribute, _ := l.root.getAttribute(".", recordAttributePrefix+l.jobKey, maxAttributeBytes)
@@ -82,6 +83,11 @@ func (r *outputRecord) mergeEncoding(encoded []byte) error {
 	}
 	for _, link := range saved.FollowedLinks {
 		r.followedLinks[string(link.Path)] = link
+	}
+	for _, log := range saved.PublishedLogs {
+		if isValidLocalPath(log.GetPath()) {
+			r.publishedLogs[string(log.Path)] = log
+		}
 	}
 	for _, name := range saved.WrittenRoots {
 		r.writtenRoots[string(name)] = true
@@ -136,6 +142,9 @@ func (r *outputRecord) encode() ([]byte, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.followedLinks)) {
 		saved.FollowedLinks = append(saved.FollowedLinks, r.followedLinks[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.publishedLogs)) {
+		saved.PublishedLogs = append(saved.PublishedLogs, r.publishedLogs[name])
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.writtenRoots)) {
 		saved.WrittenRoots = append(saved.WrittenRoots, []byte(name))
