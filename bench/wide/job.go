@@ -45,7 +45,10 @@ func (b *benchmark) measureJob(ctx context.Context) (err error) {
 	defer cancel()
 	defer func() { err = errors.Join(err, b.reportEvents(context.WithoutCancel(ctx))) }()
 	// An agent with ranks would stop only after a handover. A job that has ended cannot be canceled.
-	defer func() { _, _ = b.client.Run(ctx, "cancel", jobName) }()
+	defer func() {
+		cancel() // The ranks that outlive their peers print errors.
+		_, _ = b.client.Run(context.WithoutCancel(ctx), "cancel", jobName)
+	}()
 	idleMebibytes := b.readOverheadMebibytes(ctx)
 	if err := b.measureLaunch(ctx); err != nil {
 		return err

@@ -112,7 +112,7 @@ func (b *benchmark) runOnSeparateMachines(ctx context.Context) (err error) {
 		_, broadcastError := nodes.BroadcastValue(b.peers, "")
 		err = errors.Join(err, broadcastError)
 	}
-	return errors.Join(err, b.peers.WaitForAll())
+	return errors.Join(err, member.WaitUntilHostsReady(ctx), b.peers.WaitForAll())
 }
 
 // listAgentFlags repeats the machine's CPUs, as `gang up` does, so that it takes more ranks than it has CPUs.

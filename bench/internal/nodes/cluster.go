@@ -44,7 +44,7 @@ func (m *Member) Start(ctx context.Context) (err error) {
 		return err
 	}
 	if m.Peers.Index == 0 {
-		return retryUntilSuccess(ctx, func() error { return m.checkHostsReady(ctx) })
+		return m.WaitUntilHostsReady(ctx)
 	}
 	m.token = shared.Token
 	return errors.Join(os.MkdirAll(m.Client.Directory, 0o700), os.WriteFile(m.getClientConfigPath(), []byte(shared.ClientConfig), 0o600), m.startAgent())
@@ -81,6 +81,11 @@ func (m *Member) startAgent() (err error) {
 	command.Args = append(command.Args, m.AgentFlags...)
 	m.daemon, err = StartDaemon(command, m.LogPrefix+name+".log")
 	return err
+}
+
+// WaitUntilHostsReady is for node 0.
+func (m *Member) WaitUntilHostsReady(ctx context.Context) error {
+	return retryUntilSuccess(ctx, func() error { return m.checkHostsReady(ctx) })
 }
 
 func (m *Member) checkHostsReady(ctx context.Context) error {
