@@ -82,7 +82,7 @@ func (c *cluster) start(ctx context.Context) error {
 	for index := range cmp.Or(c.localRackCount, c.hostCount/c.rackSize) {
 		if err := c.startProcess(&c.racks, formatRackName(index), "/proc/self/exe", "--rack-index", strconv.Itoa(index), "--directory", c.directory,
 			"--rack-size", strconv.Itoa(c.rackSize), "--slots", strconv.Itoa(c.slotCount), "--authority-dir", c.authorityDirectory,
-			"--manager-host", c.managerHost, "--agent-host", c.agentHost); err != nil {
+			"--manager-host", c.managerHost, "--agent-host", c.agentHost, "--agent-base-port", strconv.Itoa(c.agentBasePort)); err != nil {
 			return err
 		}
 	}

@@ -23,7 +23,7 @@ const (
 
 type settings struct {
 	managerHost, agentHost, authorityDirectory          string
-	localRackCount                                      int
+	localRackCount, agentBasePort                       int
 	gangPath, directory                                 string
 	hostCount, rackSize, slotCount, jobCount, rankCount int
 	wideRankCount                                       int
@@ -61,6 +61,7 @@ func main() {
 	flags.IntVar(&s.localRackCount, "local-racks", 0, "racks to start here (default: all); start the others with --rack-index on other machines")
 	flags.StringVar(&s.managerHost, "manager-host", "127.77.0.1", "`host` of the machine that runs the benchmark and its managers")
 	flags.StringVar(&s.agentHost, "agent-host", "127.77.0.2", "`host` at which this machine's agents listen")
+	flags.IntVar(&s.agentBasePort, "agent-base-port", 0, "first of two `ports` for each host of the whole cluster (default: any free ones)")
 	flags.StringVar(&s.authorityDirectory, "authority-dir", "build/scale-authority", "`directory` of the certificate authority, which is created if absent")
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := command.ExecuteContext(ctx)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,13 @@ func (z quietZones) GetSignals() *stragglerpb.HostSignals {
 	return &stragglerpb.HostSignals{ElapsedNanoseconds: int64(time.Since(z.startTime))}
 }
 
+func (s *settings) formatAgentAddress(portOffset int) string {
+	if s.agentBasePort == 0 {
+		return net.JoinHostPort(s.agentHost, "0")
+	}
+	return net.JoinHostPort(s.agentHost, strconv.Itoa(s.agentBasePort+portOffset))
+}
+
 // runRack runs the agents of one rack in this process, in a private mount namespace.
 func runRack(ctx context.Context, s *settings, rackIndex int) error {
 	if err := sandbox.EnterPrivateMountNamespace(); err != nil {
@@ -49,7 +57,6 @@ func runRack(ctx context.Context, s *settings, rackIndex int) error {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	address := net.JoinHostPort(s.agentHost, "0")
 	agents, ctx := errgroup.WithContext(ctx)
 	for index := rackIndex * s.rackSize; index < (rackIndex+1)*s.rackSize; index++ {
 		name := fmt.Sprintf("host-%d", index)
@@ -60,7 +67,7 @@ func runRack(ctx context.Context, s *settings, rackIndex int) error {
 		agents.Go(func() error {
 			return agent.Run(ctx, agent.Config{
 				Name: name, Rack: formatRackName(rackIndex), DataDirectory: filepath.Join(rackDirectory, name), Credentials: credentials,
-				Managers: s.listManagerAddresses(), ListenAddress: address, StreamListenAddress: address,
+				Managers: s.listManagerAddresses(), ListenAddress: s.formatAgentAddress(2 * index), StreamListenAddress: s.formatAgentAddress(2*index + 1),
 				CPUs: []int{0}, SharedCPUs: true, ReservedCPUCount: s.slotCount, ReservedMemoryBytes: uint64(s.slotCount) * rankMemoryBytes,
 				Logger: logger.With("host", name), OpenGroup: openModelledGroup, Zones: quietZones{time.Now()},
 			})
