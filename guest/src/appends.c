@@ -19,6 +19,9 @@ static ssize_t write_and_correct_offset(long number, int descriptor, const void 
   return convert_to_errno(result);
 }
 
-ssize_t replace_write(int descriptor, const void *data, size_t length) { return write_and_correct_offset(SYS_write, descriptor, data, length); }
+ssize_t replace_write(int descriptor, const void *data, size_t length) {
+  if (this_thread.prefetches_pmi && accept_pmi_request(descriptor, data, length)) return length;
+  return write_and_correct_offset(SYS_write, descriptor, data, length);
+}
 
 ssize_t replace_writev(int descriptor, const struct iovec *parts, int part_count) { return write_and_correct_offset(SYS_writev, descriptor, parts, part_count); }

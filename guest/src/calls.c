@@ -94,6 +94,7 @@ static void enter_mpi(long kind) {
   if (kind == CALL_INITIALIZE) {
     has_local_peers = get_vm_size() > 1;
     map_timing_page();
+    begin_pmi_prefetch();
   }
   if (kind == CALL_FINALIZE) stop_timing();
   // A loop of tests is one wait, so its count of empty polls continues.
@@ -104,7 +105,7 @@ static void enter_mpi(long kind) {
 }
 
 static void leave_mpi(long kind) {
-  this_thread.is_inside_mpi = false;
+  this_thread.is_inside_mpi = this_thread.prefetches_pmi = false;
   if (this_thread.is_timed) {
     record_exit();
   } else if (kind == CALL_INITIALIZE) {

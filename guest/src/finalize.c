@@ -49,5 +49,5 @@ __attribute__((constructor)) static void resolve_read(void) { resolve_symbol(&ne
 EXPORT_VERSION(read, "GLIBC_2.2.5") ssize_t read(int descriptor, void *buffer, size_t capacity) {
   if (finalizing_worker) drive_worker_until_readable(descriptor);
   __typeof__(read) *next = resolve_symbol(&next_read, "read");
-  return next(descriptor, buffer, capacity);
+  return this_thread.prefetches_pmi ? read_pmi_reply(descriptor, buffer, capacity, next) : next(descriptor, buffer, capacity);
 }

@@ -79,6 +79,7 @@ struct thread_state {
   bool is_timed;
   bool has_called_mpi;
   bool is_event_thread;  // It has blocked in epoll_wait outside MPI.
+  bool prefetches_pmi;  // It is in MPI_Init, and has a PMI socket.
   bool may_block;  // The current call may wait for another rank.
   unsigned empty_poll_count;
   uint64_t idle_start_nanoseconds;
@@ -108,6 +109,12 @@ void verify_world_size(void *initializer);
 
 // Gets the PMI socket from the agent if a wrapper has closed or replaced the descriptor in PMI_FD.
 void recover_pmi_socket(void);
+// Sets this_thread.prefetches_pmi, without which the next two must not be called.
+void begin_pmi_prefetch(void);
+// Takes the arguments of a write, and reports whether they are a request whose reply read_pmi_reply has.
+bool accept_pmi_request(int descriptor, const void *data, size_t length);
+// Replaces a read of any descriptor.
+ssize_t read_pmi_reply(int descriptor, void *buffer, size_t capacity, ssize_t (*read_from_kernel)(int, void *, size_t));
 // Fails the rank if an earlier MPI program has shut down its PMI socket, as MPICH does in MPI_Finalize.
 void refuse_second_program(void);
 // Returns an MPI error code if it has failed the call of function, which is one for spawning, and otherwise 0.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/gang-cluster/gang/internal/protocol/pmipb"
 )
@@ -15,11 +16,13 @@ const (
 	maxValueLength     = 1024
 	// maxPutCount bounds the puts of one rank between two barriers.
 	maxPutCount = 2048
+	// maxSequenceBytes bounds the response to get_sequence. The guest library mirrors it, and learns of the command from get_maxes.
+	maxSequenceBytes = 16 << 10
 )
 
 // outcome is the result of a request. Session.commit applies it.
 type outcome struct {
-	// response is a line without "cmd=" and the newline. It is empty if the request has no response.
+	// response lacks its first "cmd=" and its last newline. It is empty if the request has no response.
 	response string
 	// update, if not nil, changes the session's state.
 	update func(*pmipb.SessionState)
@@ -36,7 +39,7 @@ func (s *Session) execute(r request) (outcome, error) {
 			state.Initialized, state.Finalized = true, false
 		}}, nil
 	case "get_maxes":
-		return respond("maxes rc=0 kvsname_max=%d keylen_max=%d vallen_max=%d", maxSpaceNameLength, maxKeyLength, maxValueLength), nil
+		return respond("maxes rc=0 kvsname_max=%d keylen_max=%d vallen_max=%d sequence_max=%d", maxSpaceNameLength, maxKeyLength, maxValueLength, maxSequenceBytes), nil
 	case "get_appnum":
 		return respond("appnum rc=0 appnum=%d", s.config.ApplicationIndex), nil
 	case "get_universe_size":
@@ -47,6 +50,8 @@ func (s *Session) execute(r request) (outcome, error) {
 		return s.executePut(r.fields["key"], r.fields["value"]), nil
 	case "get":
 		return s.executeGet(r.fields["key"])
+	case "get_sequence": // An extension for the guest library.
+		return s.executeGetSequence(r.fields["key"], r.fields["first"])
 	case "barrier_in":
 		return s.executeBarrier()
 	case "group_barrier_in": // An extension for PMIx_Fence.
@@ -96,20 +101,42 @@ func (s *Session) executePut(key, value string) outcome {
 	}}
 }
 
-func (s *Session) executeGet(key string) (outcome, error) {
-	value, found, err := s.server.getValue(s.ctx, s.config.Rank, s.state, key)
-	if err != nil {
-		return outcome{}, err
-	}
+// findValue prefers the session's own puts, which no barrier has published yet.
+func (s *Session) findValue(key string, needsAll bool) (value string, found bool, err error) {
+	value, found, err = s.server.getValue(s.ctx, s.config.Rank, s.state, key, needsAll)
 	for _, entry := range s.state.Puts {
 		if string(entry.Key) == key {
 			value, found = string(entry.Value), true
 		}
 	}
+	return value, found, err
+}
+
+const successfulGetPrefix = "get_result rc=0 msg=success value="
+
+func (s *Session) executeGet(key string) (outcome, error) {
+	value, found, err := s.findValue(key, false)
 	if !found {
-		return respond("get_result rc=-1 msg=key_%s_not_found value=unknown", key), nil
+		return respond("get_result rc=-1 msg=key_%s_not_found value=unknown", key), err
 	}
-	return respond("get_result rc=0 msg=success value=%s", value), nil
+	return outcome{response: successfulGetPrefix + value}, err
+}
+
+// executeGetSequence answers the gets of keyPrefix followed by consecutive decimal indexes, until one is missing or the response is full.
+func (s *Session) executeGetSequence(keyPrefix, firstIndexText string) (outcome, error) {
+	const separator, lastLine = "\ncmd=", "get_sequence_end"
+	index, err := strconv.ParseUint(firstIndexText, 10, 32)
+	if err != nil {
+		return respond("%s rc=-1 msg=invalid_first_index", lastLine), nil //nolint:nilerr // The guest gets the error.
+	}
+	var response strings.Builder
+	for ; ; index++ {
+		value, found, err := s.findValue(keyPrefix+strconv.FormatUint(index, 10), true)
+		if !found || response.Len()+len(successfulGetPrefix)+len(value)+2*len(separator)+len(lastLine) > maxSequenceBytes {
+			return outcome{response: response.String() + lastLine}, err
+		}
+		response.WriteString(successfulGetPrefix + value + separator)
+	}
 }
 
 func (s *Session) executeBarrier() (outcome, error) {

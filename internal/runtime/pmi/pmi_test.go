@@ -106,7 +106,7 @@ func TestCommands(t *testing.T) {
 	for _, exchange := range [][2]string{
 		{"cmd=init pmi_version=2 pmi_subversion=0", "cmd=response_to_init pmi_version=1 pmi_subversion=1 rc=-1 msg=not_supported_by_gang"},
 		{"cmd=init pmi_version=1 pmi_subversion=2", "cmd=response_to_init pmi_version=1 pmi_subversion=1 rc=0"},
-		{"cmd=get_maxes", "cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024"},
+		{"cmd=get_maxes", "cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024 sequence_max=16384"},
 		{"cmd=get_appnum", "cmd=appnum rc=0 appnum=2"},
 		{"cmd=get_universe_size", "cmd=universe_size rc=0 size=4"},
 		{"cmd=get_my_kvsname", "cmd=my_kvsname rc=0 kvsname=kvs_job"},
@@ -116,6 +116,9 @@ func TestCommands(t *testing.T) {
 		{"cmd=get kvsname=kvs_job key=a", "cmd=get_result rc=0 msg=success value=b=\xff"},
 		{`cmd=put key=escaped value=a\ b\\ ignored`, "cmd=put_result rc=0 msg=success"},
 		{"cmd=get key=escaped", `cmd=get_result rc=0 msg=success value=a\ b\\`},
+		{"cmd=put key=n1 value=c", "cmd=put_result rc=0 msg=success"},
+		{"cmd=get_sequence first=1 key=n", "cmd=get_result rc=0 msg=success value=c\ncmd=get_sequence_end"},
+		{"cmd=get_sequence first=-1 key=n", "cmd=get_sequence_end rc=-1 msg=invalid_first_index"},
 		{"cmd=put value=b", "cmd=put_result rc=-1 msg=key_length_0_is_not_in_1_to_64"},
 		{"cmd=put key=a value=" + strings.Repeat("x", 1025), "cmd=put_result rc=-1 msg=value_length_1025_exceeds_1024"},
 		{fmt.Sprintf(spawn+"\n"+spawn, 1, 2), "cmd=spawn_result rc=-1 msg=not_supported_by_gang"},

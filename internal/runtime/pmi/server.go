@@ -91,8 +91,9 @@ func (s *Server) Close() {
 	s.sessions.Wait()
 }
 
-// getValue looks key up among the entries that the completed barriers of a session published.
-func (s *Server) getValue(ctx context.Context, rank int, session *pmipb.SessionState, key string) (value string, found bool, err error) {
+// getValue looks key up among the entries that the completed barriers of a session published. needsAll says that
+// the caller will ask for most others too.
+func (s *Server) getValue(ctx context.Context, rank int, session *pmipb.SessionState, key string, needsAll bool) (value string, found bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	barrierCount := session.CompletedBarrierCount
@@ -105,7 +106,7 @@ func (s *Server) getValue(ctx context.Context, rank int, session *pmipb.SessionS
 		isCached = isCached && isCurrent(result.barrierCount, result.entryCount)
 		switch {
 		case isCached:
-		case s.lookupCount == 0 || s.entryCount+s.lookupCount*lookupCost < s.publishedCount:
+		case !needsAll && (s.lookupCount == 0 || s.entryCount+s.lookupCount*lookupCost < s.publishedCount):
 			result, err = s.fetchEntry(ctx, request, key)
 		default:
 			result, err = lookup{}, s.fetchAllEntries(ctx, request)
