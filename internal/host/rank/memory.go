@@ -15,6 +15,9 @@ const (
 	// minGrowthBytes is the growth that counts as such.
 	minGrowthBytes      = 16 << 20
 	minCollapseInterval = time.Minute
+	// minCollapsedBytes spares small ranks, which are mostly MPI's buffers. A write to one of those makes a cut copy its whole
+	// huge page, and each collapse waits for all CPUs of the machine while the rank cannot map memory (journal/rank-cost.md).
+	minCollapsedBytes = 64 << 20
 )
 
 // prepareForCaptures keeps work out of the pauses, until the rank has ended.
@@ -48,7 +51,7 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 		isCollapseDue := checkpointCount > 2*collapsedCount || checkpointCount > collapsedCount && time.Since(collapseTime) >= minCollapseInterval
 		if isGrowing {
 			interval = minMemoryInterval / 2
-		} else if peakBytes >= collapsedBytes+minGrowthBytes || collapsedBytes > 0 && isCollapseDue {
+		} else if peakBytes >= max(minCollapsedBytes, collapsedBytes+minGrowthBytes) || collapsedBytes > 0 && isCollapseDue {
 			ctx, startTime := r.collapses.getContext(r.ctx), time.Now()
 			for _, member := range proctree.ListTree(pid) {
 				if ctx.Err() == nil {
