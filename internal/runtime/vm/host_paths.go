@@ -96,7 +96,7 @@ func (vm *VM) describeHostPaths(files []*vmpb.HostFile) []*vmpb.HostPath {
 }
 
 func readHostPaths(kinds map[string]vmpb.HostPath_Kind) (described []*vmpb.HostPath) {
-	mounts, _ := procfs.ReadMounts(os.Getpid()) // Without them, only the file system's ID tells a difference.
+	mounts, _ := procfs.ReadSharedOwnMounts() // Without them, only the file system's ID tells a difference.
 	for _, path := range slices.Sorted(maps.Keys(kinds)) {
 		if _, err := os.Stat(path); err == nil {
 			mount, instance := describeFileSystem(path, mounts)
@@ -143,7 +143,7 @@ func (vm *VM) verifyHostPaths(state *vmpb.State) error {
 	}
 	var call timedcall.Call[[]byte]
 	lacking, _ := call.Run(hostPathTimeout, func() []byte {
-		mounts, _ := procfs.ReadMounts(os.Getpid())
+		mounts, _ := procfs.ReadSharedOwnMounts()
 		if index := slices.IndexFunc(state.HostPaths, func(saved *vmpb.HostPath) bool { return isLacking(saved, mounts) }); index >= 0 {
 			return state.HostPaths[index].Path
 		}

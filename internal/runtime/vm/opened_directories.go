@@ -44,7 +44,7 @@ func (w *openWatcher) watchVM(vm *VM) {
 	defer root.close()
 	mounts, _ := procfs.ReadMounts(vm.sandbox.GetInitPID())
 	for _, mount := range mounts {
-		if class, _ := vm.paths.classify(mount.Path); class == classHost && !packagedPaths.MatchString(mount.Path) && isLocalHostMount(mount) {
+		if class, _ := vm.paths.classify(mount.Path); class == classHost && !packagedPaths.MatchString(mount.Path) && isLocalHostMount(mount) && !procfs.IsCovered(mounts, mount) {
 			w.watchMount(vm, root, mount.Path)
 		}
 	}

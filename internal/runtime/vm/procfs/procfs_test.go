@@ -76,3 +76,19 @@ func FuzzParseMounts(f *testing.F) {
 		}
 	})
 }
+
+func TestIsCovered(t *testing.T) {
+	mounts := ParseMounts(`1 1 0:1 / / ro - tmpfs none rw
+2 1 8:1 /data /data ro - ext4 /dev/a rw
+3 2 8:1 /data/store/vms /data/store/vms ro - ext4 /dev/a rw
+4 3 0:2 / /data/store/vms/job ro - fuse none rw
+5 2 0:3 / /data/store ro - tmpfs none rw
+6 5 8:1 /input /data/store/input ro - ext4 /dev/a rw
+7 2 8:2 / /data/stores ro - ext4 /dev/b rw
+`)
+	for _, mount := range mounts {
+		if expected := mount.ID == "3" || mount.ID == "4"; IsCovered(mounts, mount) != expected {
+			t.Errorf("IsCovered is %v for %s, expected %v", !expected, mount.Path, expected)
+		}
+	}
+}

@@ -126,6 +126,10 @@ func protectProc(m *mounter, uid uint32) error {
 	if err != nil {
 		return err
 	}
+	// A bind mount inherits the attributes of its source, which saves two calls for each entry, each under a machine-wide lock.
+	if err := unix.MountSetattr(unix.AT_FDCWD, "/proc", 0, &unix.MountAttr{Attr_set: readOnlyAttributes}); err != nil {
+		return fmt.Errorf("make /proc read-only: %w", err)
+	}
 	for _, entry := range entries {
 		if _, err := strconv.Atoi(entry.Name()); err == nil || entry.Type() == fs.ModeSymlink {
 			continue
@@ -136,15 +140,15 @@ func protectProc(m *mounter, uid uint32) error {
 		}
 		path := "/proc/" + entry.Name()
 		if isPublic := info.Mode()&0o004 != 0; isPublic {
-			err = m.bind(path, path)
+			err = unix.Mount(path, path, "", unix.MS_BIND, "")
 		} else {
 			err = m.hide(path)
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("protect %s: %w", path, err)
 		}
 	}
-	return nil
+	return unix.MountSetattr(unix.AT_FDCWD, "/proc", 0, &unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY})
 }
 
 // generateNameDatabases makes the hostname, the UID and the GID resolvable without a network.
