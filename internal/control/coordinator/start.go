@@ -47,7 +47,7 @@ func (s *startup) completeStep(c *Coordinator, answers results) {
 		c.reportStarted(answers, s.times)
 		c.phase = jobRunning
 		c.endOperation(s, nil)
-		c.scheduleFirstCut()
+		c.scheduleFirstCut(s.times.Prepare.AsDuration() + duration.AsDuration())
 	}
 }
 
@@ -91,9 +91,8 @@ const (
 	firstCutLaunchFactor = 4
 )
 
-func (c *Coordinator) scheduleFirstCut() {
+func (c *Coordinator) scheduleFirstCut(launchDuration time.Duration) {
 	if len(c.job.Checkpoint.GetRanks()) == 0 && !c.job.Spec.IsBatch() {
-		launchDuration := c.now.Sub(c.schedule.startTime)
 		c.schedule.dueTime = c.now.Add(min(max(minFirstCutDelay, firstCutLaunchFactor*launchDuration), c.getInterval()/2))
 		return
 	}

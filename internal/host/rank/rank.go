@@ -68,6 +68,8 @@ type Rank struct {
 	endpoint    *vnet.Endpoint
 	libraries   *rankpb.Libraries
 	restoration *vm.Restoration
+	// pendingLaunch is set from PrepareLaunch to Start.
+	pendingLaunch *vm.Launch
 	// loaded is the state of the final image, until Start.
 	loaded *rankpb.State
 	frozen *vm.Frozen
@@ -303,6 +305,10 @@ func (r *Rank) Close() {
 	}
 	if r.restoration != nil {
 		r.restoration.Close()
+	}
+	if r.pendingLaunch != nil {
+		r.pendingLaunch.Abandon()
+		r.pendingLaunch = nil
 	}
 	for _, m := range r.members {
 		if m.channels != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/host/guestenv/guestprogram"
 	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
+	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
@@ -90,10 +91,28 @@ func (r *Rank) Start(ctx context.Context, operation uint64) error {
 	}
 }
 
-func (r *Rank) launch(ctx context.Context) (err error) {
+var _ worker.LaunchPreparer = (*Rank)(nil)
+
+// PrepareLaunch implements worker.LaunchPreparer.
+func (r *Rank) PrepareLaunch(ctx context.Context) (err error) {
 	if err := r.installCurrentLibraries(ctx); err != nil {
 		return err
 	}
+	r.configureObservedSyscalls()
+	r.pendingLaunch, err = vm.PrepareLaunch(ctx, r.vmConfig)
+	return r.classifyLaunchError(err)
+}
+
+func (r *Rank) classifyLaunchError(err error) error {
+	if !errors.Is(err, sandbox.ErrCannotExecute) {
+		return err
+	}
+	failure := stepfailure.NewForHost(workerpb.Fatal, r.group.host.Name, err)
+	failure.ExitCode = guestprogram.GetLaunchExitCode(err)
+	return failure
+}
+
+func (r *Rank) launch(ctx context.Context) (err error) {
 	var commands []sandbox.Command
 	for _, m := range r.members {
 		if m.channels, err = r.openChannels(ctx, m, nil); err != nil {
@@ -106,17 +125,12 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 	var machine *vm.VM
 	r.delegateObservedSyscalls()
 	if r.isShared() {
-		machine, err = vm.LaunchMembers(ctx, r.vmConfig, commands, guest.BuildEnvironment(0), r.endpoint.Serve)
+		machine, err = r.pendingLaunch.RunMembers(ctx, commands, guest.BuildEnvironment(0), r.endpoint.Serve)
 	} else {
-		machine, err = vm.Launch(ctx, r.vmConfig, commands[0], r.endpoint.Serve)
+		machine, err = r.pendingLaunch.Run(ctx, commands[0], r.endpoint.Serve)
 	}
-	if errors.Is(err, sandbox.ErrCannotExecute) {
-		failure := stepfailure.NewForHost(workerpb.Fatal, r.group.host.Name, err)
-		failure.ExitCode = guestprogram.GetLaunchExitCode(err)
-		return failure
-	}
-	if err != nil {
-		return err
+	if r.pendingLaunch = nil; err != nil {
+		return r.classifyLaunchError(err)
 	}
 	r.endpoint.SetGuestPID(machine.GetPID())
 	r.reclaimCPUs()

@@ -102,6 +102,13 @@ type Rank interface {
 	Signal(syscall.Signal)
 }
 
+// LaunchPreparer is a Rank that builds its VM in the step before Start. Building takes machine-wide kernel locks for writing,
+// for which the MPI_Init of ranks that had already started would queue.
+type LaunchPreparer interface {
+	// PrepareLaunch precedes the Start of a new rank.
+	PrepareLaunch(ctx context.Context) error
+}
+
 // HaltObserver is a Rank whose Freeze can wait for system calls, such as a file operation during an outage.
 type HaltObserver interface {
 	// IsHalted reports whether the rank can execute no instruction before a running Freeze has returned, or

@@ -63,10 +63,14 @@ func mergePrepareTimes(total, other *gangpb.PrepareTimes) {
 
 func (j *job) prepareLaunch(ctx context.Context, index int) error {
 	m, err := j.addMember(ctx, index, false)
-	if err == nil {
-		j.registerMember(m)
+	if err != nil {
+		return err
 	}
-	return err
+	j.registerMember(m)
+	if preparer, ok := m.Rank.(LaunchPreparer); ok {
+		return preparer.PrepareLaunch(ctx)
+	}
+	return nil
 }
 
 func (j *job) registerMember(m *member) {

@@ -148,7 +148,10 @@ func launchRank(t testing.TB, config Config, arguments ...string) *rank {
 	}
 	var err error
 	command := sandbox.Command{Path: arguments[0], Arguments: arguments, Environment: []string{"PATH=/usr/bin:/bin", "OMP_NUM_THREADS=3", "OMP_WAIT_POLICY=passive"}, Files: files}
-	r.vm, err = Launch(ctx, config, command, nil)
+	launch, err := PrepareLaunch(ctx, config)
+	if err == nil {
+		r.vm, err = launch.Run(ctx, command, nil)
+	}
 	check(t, err)
 	t.Cleanup(func() { r.vm.Kill() })
 	return r

@@ -13,10 +13,10 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
 )
 
-// LaunchMembers is Launch for Config.MemberCount commands, which share the VM. The main process is a
+// RunMembers is Run for Config.MemberCount commands, which share the VM. The main process is a
 // placeholder with the given environment.
-func LaunchMembers(ctx context.Context, config Config, commands []sandbox.Command, environment []string, onListener func(*os.File)) (*VM, error) {
-	return launch(ctx, config, onListener, func(vm *VM) error { return vm.runMembers(ctx, commands, environment) })
+func (l *Launch) RunMembers(ctx context.Context, commands []sandbox.Command, environment []string, onListener func(*os.File)) (*VM, error) {
+	return l.finish(onListener, func(vm *VM) error { return vm.runMembers(ctx, commands, environment) })
 }
 
 func (vm *VM) runMembers(ctx context.Context, commands []sandbox.Command, environment []string) (err error) {

@@ -106,7 +106,7 @@ type Config struct {
 	// CountFlagChanges, if set, makes snapshots faster. It returns how many calls the seccomp listener
 	// has received because of Sandbox.NotifiesFlagChanges, and counts each before it runs.
 	CountFlagChanges func() uint64
-	// MemberCount is 0 unless the VM was started with LaunchMembers. AttachMember is called with the host
+	// MemberCount is 0 unless the VM was started with RunMembers. AttachMember is called with the host
 	// PID of each member before it runs, also in a restore, and its descendants inherit what it sets.
 	MemberCount  int
 	AttachMember func(index, pid int) error
@@ -168,33 +168,6 @@ type VM struct {
 	isHalted atomic.Bool
 
 	mu sync.Mutex
-}
-
-// Launch starts command in a new sandbox. onListener, which may be nil, receives the seccomp
-// listener before any guest code runs. The pipes and sockets of command.Files are external files.
-func Launch(ctx context.Context, config Config, command sandbox.Command, onListener func(*os.File)) (*VM, error) {
-	return launch(ctx, config, onListener, func(vm *VM) error { return vm.run(ctx, command) })
-}
-
-func launch(ctx context.Context, config Config, onListener func(*os.File), run func(*VM) error) (*VM, error) {
-	config.Sandbox.IsRestorable = true
-	box, err := sandbox.Start(ctx, config.Sandbox)
-	if err != nil {
-		return nil, err
-	}
-	if onListener != nil {
-		onListener(box.GetListener())
-	}
-	vm := newVM(config, box)
-	defer func() { go vm.releaseAfterExit() }()
-	if err = vm.countSeccompFilters(); err == nil {
-		err = run(vm)
-	}
-	if err != nil {
-		box.Kill()
-		return nil, err
-	}
-	return vm, nil
 }
 
 func newVM(config Config, box *sandbox.Sandbox) *VM {

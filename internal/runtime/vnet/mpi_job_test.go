@@ -103,7 +103,11 @@ func (j *mpiJob) launchRank(ctx context.Context, rank int, environment, argument
 	command := sandbox.Command{Path: j.program, Arguments: arguments, Environment: append(settings, environment...), Files: []*os.File{nil, j.stdout, j.stdout, pmiSocket}}
 	command.Files[0] = must(os.Open(os.DevNull))
 	defer command.Files[0].Close()
-	if r.vm, err = vm.Launch(ctx, j.buildVMConfig(rank), command, r.endpoint.Serve); err != nil {
+	launch, err := vm.PrepareLaunch(ctx, j.buildVMConfig(rank))
+	if err == nil {
+		r.vm, err = launch.Run(ctx, command, r.endpoint.Serve)
+	}
+	if err != nil {
 		return err
 	}
 	j.t.Cleanup(r.vm.Kill)
