@@ -57,3 +57,5 @@ None of the fixes has run at this size. The next run needs 27 GiB of disk for ea
    One machine cannot tell: its hosts would share one disk and its page cache, and six such ranks with their copies need 140 GB of it.
 2. At full size: does the job finish with plain MPI's output, and where does its time go? `bench/phases` records each machine's CPUs, link and disk, and each rank's time outside MPI.
    That should also explain the slow quiet steps of the first run.
+
+## The second full run

@@ -26,6 +26,7 @@ const (
 	EventCheckpointStarted   = "checkpoint_started"
 	EventCheckpointCommitted = "checkpoint_committed"
 	EventCheckpointAborted   = "checkpoint_aborted"
+	EventSaveRedirected      = "save_redirected"
 	EventReplicaRepaired     = "replica_repaired"
 
 	EventStragglerDetected  = "straggler_detected"

@@ -37,7 +37,19 @@ func (g *gangNode) injectFailure(ctx context.Context, origin time.Time) (planned
 
 func (g *gangNode) selectFailure(ctx context.Context, origin time.Time) (failure, error) {
 	crash := g.newNight().DrawCrashes(1, g.duration)[0]
+	requestCheckpoint := func() error {
+		_, err := g.Client.Run(ctx, "checkpoint", getJobName(crash.JobIndex))
+		return err
+	}
+	if g.requestsCheckpoints {
+		if err := requestCheckpoint(); err != nil {
+			return failure{}, err
+		}
+	}
 	harness.SleepUntil(ctx, origin.Add(crash.Time))
+	if g.requestsCheckpoints && g.failsDuringSave {
+		go func() { _ = requestCheckpoint() }() // The failure interrupts it.
+	}
 	for {
 		job, err := g.Client.GetJob(ctx, getJobName(crash.JobIndex))
 		if err != nil || slices.Contains([]string{"succeeded", "failed", "canceled"}, job.State) {

@@ -86,7 +86,8 @@ func runLocalNodes(ctx context.Context, o options) error {
 }
 
 func createBridge(o options) error {
-	err := nodes.RunCommands("ip link set lo up", "ip link add name bridge0 type bridge", "ip address add "+getLocalAddress(0)+"/24 dev bridge0", "ip link set bridge0 up")
+	// Without an address of its own, a bridge takes the lowest of its ports, and the hosts keep the old one.
+	err := nodes.RunCommands("ip link set lo up", "ip link add name bridge0 address 02:00:00:00:00:01 type bridge", "ip address add "+getLocalAddress(0)+"/24 dev bridge0", "ip link set bridge0 up")
 	if err != nil || !isLimited(o.sharedLinkRate) {
 		return err
 	}
@@ -114,6 +115,9 @@ func startLocalHost(ctx context.Context, o options, hosts *errgroup.Group, nodeI
 	if isLimited(o.linkRate) {
 		limit := fmt.Sprintf(" root tbf rate %s %s", o.linkRate, queueSettings)
 		lines = append(lines, "tc qdisc add dev "+port+limit, inHost+"tc qdisc add dev eth0"+limit)
+	}
+	if isLimited(o.slowLinkRate) && nodeIndex == o.countNodes()-1 {
+		lines = append(lines, fmt.Sprintf("tc qdisc replace dev %s root tbf rate %s %s", port, o.slowLinkRate, queueSettings))
 	}
 	return nodes.RunCommands(append(lines, inHost+"ip link set lo up", inHost+"ip address add "+getLocalAddress(nodeIndex)+"/24 dev eth0", inHost+"ip link set eth0 up")...)
 }

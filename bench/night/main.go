@@ -42,6 +42,7 @@ type options struct {
 	// tablePath, if not empty, is the CSV file to which each run adds a row.
 	tablePath            string
 	fileSizes            string
+	requestsCheckpoints  bool
 	failsDuringSave      bool
 	batchHostFlag        string
 	agentFlags, runFlags []string
@@ -95,6 +96,7 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.DurationVar(&o.episodeDuration, "episode-duration", 30*time.Second, "median length of an episode of calibrated noise")
 	flags.IntVar(&o.stepCount, "steps", 0, "`number` of steps (default: as many as plain MPI takes in --duration)")
 	flags.BoolVar(&o.failsDuringSave, "fail-during-save", false, "delay the failure until a checkpoint is being saved")
+	flags.BoolVar(&o.requestsCheckpoints, "request-checkpoints", false, "before the failure, request a checkpoint at the first step, and the one of --fail-during-save")
 	flags.StringVar(&o.batchHostFlag, "batch-host-flag", "", "`flag` that gives a batch job its planned host: start-host or host (default: gang places it)")
 	flags.StringVar(&o.fileSizes, "file-mib", "8,256", "in the mode files: comma-separated `list` of the MiB that each rank writes")
 	agentFlags := flags.String("agent-flags", "", "further `flags` of gang agent")

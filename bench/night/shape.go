@@ -22,6 +22,8 @@ type shape struct {
 	reservedMemory string
 	// linkRate and sharedLinkRate apply on one machine. They are in the syntax of tc, or "none" or empty for no limit.
 	linkRate, sharedLinkRate string
+	// slowLinkRate replaces linkRate for what the last host receives.
+	slowLinkRate string
 }
 
 var shapes = map[string]shape{
@@ -52,6 +54,7 @@ func (s *shape) addFlags(flags *flag.FlagSet) {
 	flags.DurationVar(&s.interval, "interval", 0, "checkpoint interval; 0 selects the product's default")
 	flags.StringVar(&s.reservedMemory, "reserved-memory", "", "the agents' flag of that name")
 	flags.StringVar(&s.sharedLinkRate, "shared-link", "", "on one machine: `rate` of the one FIFO queue that all traffic passes, or none")
+	flags.StringVar(&s.slowLinkRate, "slow-link", "", "on one machine: `rate` at which the last host receives")
 	flags.StringVar(&s.linkRate, "link", "", "on one machine: `rate` of each host's own link in each direction, or none")
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"time"
 )
 
 const (
@@ -64,7 +65,7 @@ func connectPeers(ctx context.Context, controlAddress string, nodeIndex, nodeCou
 	}
 	var conn net.Conn
 	err := retryUntilSuccess(ctx, func() (err error) {
-		conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp4", JoinAddress(controlAddress, exchangePort))
+		conn, err = (&net.Dialer{KeepAlive: -1, Timeout: 5 * time.Second}).DialContext(ctx, "tcp4", JoinAddress(controlAddress, exchangePort))
 		return err
 	})
 	if err != nil {

@@ -88,9 +88,11 @@ type Coordinator struct {
 
 	publication publicationSchedule
 	schedule    cutSchedule
-	stall       stallDetector
-	ending      ending
-	mitigator   *straggler.Mitigator
+	// redirectionTimes dates the last redirection of each writer.
+	redirectionTimes map[string]time.Time
+	stall            stallDetector
+	ending           ending
+	mitigator        *straggler.Mitigator
 	// failedDestinations are those of the moves that have failed since the last one succeeded.
 	failedDestinations []string
 	timeline           *timeline.Recorder
@@ -108,6 +110,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 		isRestored:         len(job.Checkpoint.GetRanks()) > 0,
 		switchoverOverhead: defaultSwitchoverOverhead,
 		continuations:      map[uint64]func(Reply){},
+		redirectionTimes:   map[string]time.Time{},
 		pauses:             map[string]pauseState{},
 		hosts:              map[string]*hostState{},
 		ending:             ending{exits: map[uint32]*workerpb.RankExit{}},

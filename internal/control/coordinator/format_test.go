@@ -43,6 +43,9 @@ func formatRequest(message proto.Message) string {
 		appendIf(request.GetPause() == nil, "operation=%d", request.Operation)
 		appendIf(request.GetPause() != nil, "is_paused=%t", request.GetPause().GetIsPaused())
 		appendIf(request.GetFreeze().GetOmitsRanks(), "omits_ranks")
+		appendIf(request.GetRedirect() != nil, "of=%d replicas=%v", request.GetRedirect().GetOperation(), request.GetRedirect().GetReplicas())
+		replicas := request.GetSave().GetPlan().GetRankReplicas()
+		appendIf(strings.Contains(fmt.Sprint(replicas), "other-"), "replicas=%v", replicas)
 		appendIf(request.GetFinish() != nil && request.SavedOperation == request.Operation, "committed")
 		appendIf(request.GetReceive().GetFinal(), "final work_at_risk=%v", request.GetReceive().GetWorkAtRisk().GetSinceSavedCut().AsDuration())
 	case *gangpb.PlanCheckpointRequest:

@@ -73,9 +73,8 @@ type migration struct {
 	freezeTime, commitTime, resumeTime time.Time
 	// blackoutBytes is what the destinations read while the gang is frozen.
 	blackoutBytes uint64
-	// loadTime is when migrationLoading began, and earlierBytes each destination's first report since then.
-	loadTime     time.Time
-	earlierBytes map[string]uint64
+	// loadTime is when migrationLoading began.
+	loadTime time.Time
 	// isRecorded is set once the leader has committed the placement, in any phase from migrationCommitting on.
 	isRecorded bool
 }
@@ -194,7 +193,7 @@ func (m *migration) completeStep(c *Coordinator, answers results) {
 		if c.verifyStreams(m, answers) {
 			exported := answers[slices.Index(c.listHosts(), m.source)]
 			m.phase, m.blackoutBytes = migrationLoading, exported.StoredBytes
-			m.loadTime, m.earlierBytes = c.now, map[string]uint64{}
+			m.loadTime = c.now
 			m.receive(c, exported)
 		}
 	case migrationLoading:

@@ -34,12 +34,7 @@ func (m *migration) reviewRemedy(c *Coordinator) error {
 func (m *migration) reviewDirectLoad(c *Coordinator) error {
 	var loadedBytes uint64
 	for _, host := range m.step.hosts {
-		if byteCount, hasReport := m.step.transferredBytes[host]; hasReport {
-			if _, isKnown := m.earlierBytes[host]; !isKnown {
-				m.earlierBytes[host] = byteCount
-			}
-			loadedBytes += byteCount - m.earlierBytes[host]
-		}
+		loadedBytes += m.step.progress[host].countBytes()
 	}
 	elapsed := c.now.Sub(m.loadTime)
 	if elapsed < minMeasuredLoadTime || loadedBytes == 0 || loadedBytes >= m.blackoutBytes {

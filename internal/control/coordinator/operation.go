@@ -55,6 +55,8 @@ type operation struct {
 	// reportUptimes dates the latest report of each host that the operation needs even if it has no rank:
 	// a migration's destinations and source, and the writers of a save. Their silence fails the operation.
 	reportUptimes map[string]time.Duration
+	// redirectedImages is by rank.
+	redirectedImages map[int]redirectedImage
 }
 
 func (o *operation) getOperation() *operation { return o }
@@ -68,8 +70,10 @@ type step struct {
 	results  results
 	timeout  time.Duration
 	deadline time.Time
-	// transferredBytes holds each host's highest report. A step does not time out while data moves.
-	transferredBytes map[string]uint64
+	// reviewTime is when the hosts' progress was last compared.
+	startTime, reviewTime time.Time
+	// progress is by host. A step does not time out while data moves.
+	progress map[string]transferProgress
 	// replicas holds, in a save, the hosts that each host sends to.
 	replicas map[string][]string
 }
@@ -78,7 +82,7 @@ func (s *step) isSave() bool { return s.replicas != nil }
 
 func (c *Coordinator) beginOperation(begun protocol) {
 	c.lastOperation++
-	*begun.getOperation() = operation{number: c.lastOperation, startUptime: c.detector.uptime}
+	*begun.getOperation() = operation{number: c.lastOperation, startUptime: c.detector.uptime, redirectedImages: map[int]redirectedImage{}}
 	c.operations = append(c.operations, begun)
 }
 
@@ -96,7 +100,7 @@ func (c *Coordinator) runStep(owner protocol, hosts []string, timeout time.Durat
 func (c *Coordinator) runCommands(owner protocol, hosts []string, timeout time.Duration, commands []*workerpb.Command) {
 	current := owner.getOperation()
 	current.involveHosts(hosts)
-	current.step = &step{hosts: hosts, timeout: timeout, deadline: c.now.Add(timeout), transferredBytes: map[string]uint64{}, indexes: map[string]int{}}
+	current.step = &step{hosts: hosts, timeout: timeout, deadline: c.now.Add(timeout), startTime: c.now, progress: map[string]transferProgress{}, indexes: map[string]int{}}
 	for index, host := range hosts {
 		current.step.indexes[host] = index
 	}
@@ -151,11 +155,16 @@ func (c *Coordinator) observeParticipant(current *operation, host string, report
 
 // observeTransfers keeps a step from timing out while it advances.
 func (c *Coordinator) observeTransfers(current *step, host string, transferredBytes uint64) {
-	if transferredBytes <= current.transferredBytes[host] {
+	progress, hasReport := current.progress[host]
+	if index, isAsked := current.indexes[host]; !isAsked || current.results[index] != nil || hasReport && transferredBytes <= progress.lastBytes {
 		return
 	}
-	current.transferredBytes[host] = transferredBytes
-	if index, isAsked := current.indexes[host]; isAsked && current.results[index] == nil {
+	if !hasReport {
+		progress.firstBytes = transferredBytes
+	}
+	progress.lastBytes, progress.lastTime = transferredBytes, c.now
+	current.progress[host] = progress
+	if transferredBytes > 0 {
 		current.deadline = c.now.Add(current.timeout)
 	}
 }
@@ -230,6 +239,7 @@ func (c *Coordinator) checkOperationDeadlines() {
 			c.checkRequiredHosts(open)
 		}
 	}
+	c.redirectSlowWriters()
 }
 
 // checkRequiredHosts gives a host without ranks the failure timeout, or as little as half of it while

@@ -54,6 +54,7 @@ func (c *Coordinator) runSave(owner protocol, hosts []string, plan *gangpb.Check
 // only a timeout, which counts from the last transfer of data, shows it.
 func (c *Coordinator) runSaveStep(owner protocol, hosts []string, plan *gangpb.CheckpointPlan, command *workerpb.Command) {
 	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
+	c.keepRedirections(owner.getOperation(), plan)
 	c.runStep(owner, hosts, timeout, command)
 	current := owner.getOperation().step
 	current.replicas = map[string][]string{}

@@ -33,9 +33,11 @@ import (
 //	answer until=NAME                         answer all requests until one named NAME is pending
 //	answer only=NAME | answer except=NAME     leave the other requests, or those named NAME, pending
 //	answer copy=MIB omitted=MIB rate=MIB      what Scan finds for rank 1, and what Probe measures per second
+//	answer stored=MIB                         what a save has added to the store
 //	advance DURATION large=(a)                these hosts report ranks that need prestaging
 //	advance DURATION overflowing=(a)          these hosts report too little staging memory
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
+//	advance DURATION transferring=(a) slow=(b) the save of a slow host advances at a tenth of the rate
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
 //	advance DURATION unreachable=(a,b)        the same, while the first host reports that it cannot reach the second
 //	advance DURATION waiting=(a) finished=(b) the ranks on these hosts have these wait states, and the others complete calls
@@ -197,6 +199,8 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 				}
 				if slices.Contains(transferring, host) {
 					report.TransferredBytes = uint64(s.now.UnixMilli())
+				} else if slices.Contains(getArgument[[]string](t, data, "slow"), host) {
+					report.TransferredBytes = uint64(s.now.UnixMilli()) / 10
 				}
 				s.apply(coordinator.HostReport{Host: host, Report: report})
 			}
@@ -250,6 +254,7 @@ func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
 			if result, isResult := reply.Message.(*workerpb.Result); isResult {
 				getBytes := func(key string) uint64 { return uint64(getArgument[int](t, data, key)) << 20 }
 				result.Changes = []*workerpb.MemoryChange{{Rank: 1, CopyBytes: getBytes("copy"), OmittedBytes: getBytes("omitted")}}
+				result.StoredBytes = getBytes("stored")
 				result.BytesPerSecond = float64(getBytes("rate"))
 			}
 		}
@@ -261,8 +266,13 @@ func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
 	switch message := request.Message.(type) {
 	case *gangpb.PlanCheckpointRequest:
 		plan := &gangpb.CheckpointPlan{Delay: durationpb.New(message.Deadline.AsDuration() - message.ExpectedDuration.AsDuration())}
+		plan.Addresses = map[string]*gangpb.HostAddress{}
 		for _, host := range s.hosts {
-			plan.RankReplicas = append(plan.RankReplicas, "replica-of-"+host)
+			replica := "replica-of-" + host
+			if slices.Contains(message.AvoidHosts, replica) {
+				replica = "other-" + replica
+			}
+			plan.RankReplicas, plan.Addresses[replica] = append(plan.RankReplicas, replica), &gangpb.HostAddress{Control: replica}
 		}
 		return plan
 	case *gangpb.ReserveMigrationRequest:
@@ -314,7 +324,7 @@ func (s *scenario) perform(effects coordinator.Effects) {
 func isAwaited(message proto.Message) bool {
 	switch request := message.(type) {
 	case *workerpb.Command:
-		return request.GetFinish() == nil
+		return request.GetFinish() == nil && request.GetRedirect() == nil
 	case *gangpb.PlanCheckpointRequest:
 		return request.Deadline == nil
 	case *gangpb.FinishMigrationRequest:

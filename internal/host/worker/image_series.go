@@ -32,6 +32,8 @@ type imageSeries struct {
 	baseIsLocal bool
 	snapshot    Snapshot
 	streamTo    string
+	// streamContext, if set, ends the stream of the pending snapshot early.
+	streamContext context.Context
 	// holderAddresses names the other stores that had the base, or an ancestor of it, when that was saved. baseMu guards it.
 	holderAddresses []string
 
@@ -90,7 +92,7 @@ func (s *imageSeries) getWriter(ctx context.Context) (*store.Writer, error) {
 	if err := s.fetchBase(ctx); err != nil {
 		return nil, err
 	}
-	writer, err := s.store.NewWriter(ctx, s.jobID, s.base, store.WriterOptions{StreamTo: s.streamTo})
+	writer, err := s.store.NewWriter(ctx, s.jobID, s.base, store.WriterOptions{StreamTo: s.streamTo, StreamContext: s.streamContext})
 	s.writer = writer
 	return writer, err
 }
@@ -169,7 +171,7 @@ func (s *imageSeries) discard() {
 	if s.writer != nil {
 		s.writer.Abort()
 	}
-	s.snapshot, s.writer, s.streamTo = nil, nil, ""
+	s.snapshot, s.writer, s.streamTo, s.streamContext = nil, nil, "", nil
 }
 
 func (s *imageSeries) close() {

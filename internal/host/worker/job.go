@@ -66,11 +66,12 @@ type job struct {
 	// publishedJob is the newest record that Host.RecordPublications has passed, or nil. mu guards it.
 	publishedJob *gangpb.Job
 	// reportDue wakes the coordinator's Watch.
-	reportDue   chan struct{}
-	sampling    timedcall.Call[*workerpb.Report]
-	hostFiles   hostfile.Set
-	volumeLinks volumeLinks
-	rescue      rescueState
+	reportDue    chan struct{}
+	sampling     timedcall.Call[*workerpb.Report]
+	hostFiles    hostfile.Set
+	volumeLinks  volumeLinks
+	rescue       rescueState
+	rankReplicas rankReplicas
 	// outsideWrites closes when the ranks are killed.
 	outsideWrites writeFence
 	// actions counts the running actions.
@@ -159,6 +160,9 @@ func (j *job) execute(command *workerpb.Command, result *workerpb.Result) error 
 		return nil
 	case *workerpb.Command_Repin:
 		result.Repinned = j.repinRanks(step.Repin.Ranks)
+		return nil
+	case *workerpb.Command_Redirect:
+		j.rankReplicas.redirect(step.Redirect)
 		return nil
 	case *workerpb.Command_Finish:
 		return j.runStep(command, result)

@@ -64,9 +64,7 @@ func (j *job) presaveImages(current *operation, step *workerpb.Presave, result *
 	saver := j.newSaver(current, step.Plan, step.ReplicaTimeout.AsDuration(), result)
 	for index, series := range current.series {
 		if series.images.snapshot != nil {
-			saver.start(j.formatVM(index), series.images, step.Plan.RankReplicas[index], func(*gangpb.SavedImage) {
-				series.images.setHolders(step.Plan.Addresses[step.Plan.RankReplicas[index]].GetControl())
-			})
+			saver.startRankImage(index, series.images, saver.newWriteFunc(series.images), func(*gangpb.SavedImage) {})
 		}
 	}
 	return saver.tasks.Wait()

@@ -200,7 +200,7 @@ func (x *CallGatewayRequest) GetRequest() *vnetpb.GatewayRequest {
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
-	// 0 for Signal, Throttle, Repin and Pause, which belong to no operation.
+	// 0 for Signal, Throttle, Repin, Redirect and Pause, which belong to no operation.
 	Operation uint64 `protobuf:"varint,2,opt,name=operation" json:"operation,omitempty"`
 	// The newest cut of this incarnation that is known to have committed, or 0.
 	SavedOperation uint64 `protobuf:"varint,3,opt,name=saved_operation,json=savedOperation" json:"saved_operation,omitempty"`
@@ -233,6 +233,7 @@ type Command struct {
 	//	*Command_Probe
 	//	*Command_Presave
 	//	*Command_Pause
+	//	*Command_Redirect
 	Step          isCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -495,6 +496,15 @@ func (x *Command) GetPause() *Pause {
 	return nil
 }
 
+func (x *Command) GetRedirect() *Redirect {
+	if x != nil {
+		if x, ok := x.Step.(*Command_Redirect); ok {
+			return x.Redirect
+		}
+	}
+	return nil
+}
+
 type isCommand_Step interface {
 	isCommand_Step()
 }
@@ -575,6 +585,10 @@ type Command_Pause struct {
 	Pause *Pause `protobuf:"bytes,27,opt,name=pause,oneof"`
 }
 
+type Command_Redirect struct {
+	Redirect *Redirect `protobuf:"bytes,28,opt,name=redirect,oneof"`
+}
+
 func (*Command_OpenShared) isCommand_Step() {}
 
 func (*Command_Prepare) isCommand_Step() {}
@@ -612,6 +626,8 @@ func (*Command_Probe) isCommand_Step() {}
 func (*Command_Presave) isCommand_Step() {}
 
 func (*Command_Pause) isCommand_Step() {}
+
+func (*Command_Redirect) isCommand_Step() {}
 
 // PackedFields replace the fields of a step that describe all ranks.
 type PackedFields struct {
@@ -1058,6 +1074,69 @@ func (x *Save) GetCoordinator() string {
 	return ""
 }
 
+// Redirect replaces the replica hosts of the images that a running Save or Presave has not finished. It is answered at once.
+type Redirect struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation uint64                 `protobuf:"varint,1,opt,name=operation" json:"operation,omitempty"`
+	// By rank.
+	Replicas map[uint32]string `protobuf:"bytes,2,rep,name=replicas" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Their control addresses, by name.
+	Addresses     map[string]string `protobuf:"bytes,3,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redirect) Reset() {
+	*x = Redirect{}
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redirect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redirect) ProtoMessage() {}
+
+func (x *Redirect) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
+func (*Redirect) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Redirect) GetOperation() uint64 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *Redirect) GetReplicas() map[uint32]string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Redirect) GetAddresses() map[string]string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // Finish ends an operation: ranks resume, and what the operation did not commit is dropped.
 type Finish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1067,7 +1146,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1158,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1171,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 // Presave saves the memory of running ranks that has stopped changing, if the cut would otherwise
@@ -1109,7 +1188,7 @@ type Presave struct {
 
 func (x *Presave) Reset() {
 	*x = Presave{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1200,7 @@ func (x *Presave) String() string {
 func (*Presave) ProtoMessage() {}
 
 func (x *Presave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1213,7 @@ func (x *Presave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presave.ProtoReflect.Descriptor instead.
 func (*Presave) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Presave) GetPlan() *gangpb.CheckpointPlan {
@@ -1171,7 +1250,7 @@ type Precopy struct {
 
 func (x *Precopy) Reset() {
 	*x = Precopy{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1262,7 @@ func (x *Precopy) String() string {
 func (*Precopy) ProtoMessage() {}
 
 func (x *Precopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1275,7 @@ func (x *Precopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precopy.ProtoReflect.Descriptor instead.
 func (*Precopy) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Precopy) GetIsUrgent() bool {
@@ -1228,7 +1307,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1319,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1332,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Probe) GetSourceAddress() string {
@@ -1298,7 +1377,7 @@ type MemoryChange struct {
 
 func (x *MemoryChange) Reset() {
 	*x = MemoryChange{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1389,7 @@ func (x *MemoryChange) String() string {
 func (*MemoryChange) ProtoMessage() {}
 
 func (x *MemoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1402,7 @@ func (x *MemoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoryChange.ProtoReflect.Descriptor instead.
 func (*MemoryChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MemoryChange) GetRank() uint32 {
@@ -1362,7 +1441,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1453,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1466,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Scan) GetRanks() []uint32 {
@@ -1429,7 +1508,7 @@ type Receive struct {
 
 func (x *Receive) Reset() {
 	*x = Receive{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1520,7 @@ func (x *Receive) String() string {
 func (*Receive) ProtoMessage() {}
 
 func (x *Receive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1533,7 @@ func (x *Receive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receive.ProtoReflect.Descriptor instead.
 func (*Receive) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receive) GetJob() *gangpb.Job {
@@ -1512,7 +1591,7 @@ type WorkAtRisk struct {
 
 func (x *WorkAtRisk) Reset() {
 	*x = WorkAtRisk{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1603,7 @@ func (x *WorkAtRisk) String() string {
 func (*WorkAtRisk) ProtoMessage() {}
 
 func (x *WorkAtRisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1616,7 @@ func (x *WorkAtRisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkAtRisk.ProtoReflect.Descriptor instead.
 func (*WorkAtRisk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WorkAtRisk) GetSinceSavedCut() *durationpb.Duration {
@@ -1571,7 +1650,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1662,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1675,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Place) GetJob() *gangpb.Job {
@@ -1618,7 +1697,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1709,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1722,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stop) GetGracePeriod() *durationpb.Duration {
@@ -1665,7 +1744,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1756,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1769,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Signal) GetSignal() int32 {
@@ -1719,7 +1798,7 @@ type Throttle struct {
 
 func (x *Throttle) Reset() {
 	*x = Throttle{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1810,7 @@ func (x *Throttle) String() string {
 func (*Throttle) ProtoMessage() {}
 
 func (x *Throttle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1823,7 @@ func (x *Throttle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttle.ProtoReflect.Descriptor instead.
 func (*Throttle) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Throttle) GetDuration() *durationpb.Duration {
@@ -1772,7 +1851,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1863,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1876,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Pause) GetIsPaused() bool {
@@ -1817,7 +1896,7 @@ type Repin struct {
 
 func (x *Repin) Reset() {
 	*x = Repin{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1908,7 @@ func (x *Repin) String() string {
 func (*Repin) ProtoMessage() {}
 
 func (x *Repin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1921,7 @@ func (x *Repin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repin.ProtoReflect.Descriptor instead.
 func (*Repin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Repin) GetRanks() []uint32 {
@@ -1863,7 +1942,7 @@ type RepinnedRank struct {
 
 func (x *RepinnedRank) Reset() {
 	*x = RepinnedRank{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1954,7 @@ func (x *RepinnedRank) String() string {
 func (*RepinnedRank) ProtoMessage() {}
 
 func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1967,7 @@ func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepinnedRank.ProtoReflect.Descriptor instead.
 func (*RepinnedRank) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepinnedRank) GetRank() uint32 {
@@ -1959,7 +2038,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2050,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2063,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetFailure() *Failure {
@@ -2155,7 +2234,7 @@ type RankImage struct {
 
 func (x *RankImage) Reset() {
 	*x = RankImage{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2246,7 @@ func (x *RankImage) String() string {
 func (*RankImage) ProtoMessage() {}
 
 func (x *RankImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2259,7 @@ func (x *RankImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankImage.ProtoReflect.Descriptor instead.
 func (*RankImage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RankImage) GetRank() uint32 {
@@ -2222,7 +2301,7 @@ type MovingVolume struct {
 
 func (x *MovingVolume) Reset() {
 	*x = MovingVolume{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2313,7 @@ func (x *MovingVolume) String() string {
 func (*MovingVolume) ProtoMessage() {}
 
 func (x *MovingVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2326,7 @@ func (x *MovingVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovingVolume.ProtoReflect.Descriptor instead.
 func (*MovingVolume) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MovingVolume) GetReference() []byte {
@@ -2275,7 +2354,7 @@ type VolumeCopies struct {
 
 func (x *VolumeCopies) Reset() {
 	*x = VolumeCopies{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2366,7 @@ func (x *VolumeCopies) String() string {
 func (*VolumeCopies) ProtoMessage() {}
 
 func (x *VolumeCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2379,7 @@ func (x *VolumeCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeCopies.ProtoReflect.Descriptor instead.
 func (*VolumeCopies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VolumeCopies) GetReference() []byte {
@@ -2339,7 +2418,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2430,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2443,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Failure) GetKind() FailureKind {
@@ -2452,7 +2531,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2543,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2556,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Report) GetSamples() []*stragglerpb.RankSample {
@@ -2583,7 +2662,7 @@ type RankExit struct {
 
 func (x *RankExit) Reset() {
 	*x = RankExit{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2674,7 @@ func (x *RankExit) String() string {
 func (*RankExit) ProtoMessage() {}
 
 func (x *RankExit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2687,7 @@ func (x *RankExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankExit.ProtoReflect.Descriptor instead.
 func (*RankExit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RankExit) GetRank() uint32 {
@@ -2670,7 +2749,7 @@ type HostFileList struct {
 
 func (x *HostFileList) Reset() {
 	*x = HostFileList{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2761,7 @@ func (x *HostFileList) String() string {
 func (*HostFileList) ProtoMessage() {}
 
 func (x *HostFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2774,7 @@ func (x *HostFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
 func (*HostFileList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HostFileList) GetDigests() [][]byte {
@@ -2722,7 +2801,7 @@ type ReadHostFileRequest struct {
 
 func (x *ReadHostFileRequest) Reset() {
 	*x = ReadHostFileRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2813,7 @@ func (x *ReadHostFileRequest) String() string {
 func (*ReadHostFileRequest) ProtoMessage() {}
 
 func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2826,7 @@ func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
@@ -2774,7 +2853,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2865,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2878,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -2827,7 +2906,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2918,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2931,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -2886,7 +2965,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2977,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2990,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -2939,7 +3018,7 @@ type HostFileList_DataSet struct {
 
 func (x *HostFileList_DataSet) Reset() {
 	*x = HostFileList_DataSet{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[41]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3030,7 @@ func (x *HostFileList_DataSet) String() string {
 func (*HostFileList_DataSet) ProtoMessage() {}
 
 func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[41]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3043,7 @@ func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList_DataSet.ProtoReflect.Descriptor instead.
 func (*HostFileList_DataSet) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *HostFileList_DataSet) GetDigest() []byte {
@@ -2988,7 +3067,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"'internal/protocol/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a!internal/protocol/pmipb/pmi.proto\x1a-internal/protocol/stragglerpb/straggler.proto\x1a'internal/protocol/vnetpb/endpoint.proto\x1a'internal/protocol/vnetpb/outbound.proto\"w\n" +
 	"\x12CallGatewayRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x126\n" +
-	"\arequest\x18\x02 \x01(\v2\x1c.gang.vnet.v1.GatewayRequestR\arequest\"\xe0\t\n" +
+	"\arequest\x18\x02 \x01(\v2\x1c.gang.vnet.v1.GatewayRequestR\arequest\"\x98\n" +
+	"\n" +
 	"\aCommand\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12'\n" +
@@ -3017,7 +3097,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x04scan\x18\x18 \x01(\v2\x14.gang.worker.v1.ScanH\x00R\x04scan\x12-\n" +
 	"\x05probe\x18\x19 \x01(\v2\x15.gang.worker.v1.ProbeH\x00R\x05probe\x123\n" +
 	"\apresave\x18\x1a \x01(\v2\x17.gang.worker.v1.PresaveH\x00R\apresave\x12-\n" +
-	"\x05pause\x18\x1b \x01(\v2\x15.gang.worker.v1.PauseH\x00R\x05pauseB\x06\n" +
+	"\x05pause\x18\x1b \x01(\v2\x15.gang.worker.v1.PauseH\x00R\x05pause\x126\n" +
+	"\bredirect\x18\x1c \x01(\v2\x18.gang.worker.v1.RedirectH\x00R\bredirectB\x06\n" +
 	"\x04step\"\x85\x03\n" +
 	"\fPackedFields\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\x12\x1d\n" +
@@ -3056,6 +3137,16 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"rank_hosts\x18) \x03(\tR\trankHosts\x12 \n" +
 	"\vcoordinator\x18* \x01(\tR\vcoordinator\x1a@\n" +
 	"\x12HostAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x02\n" +
+	"\bRedirect\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\x04R\toperation\x12B\n" +
+	"\breplicas\x18\x02 \x03(\v2&.gang.worker.v1.Redirect.ReplicasEntryR\breplicas\x12E\n" +
+	"\taddresses\x18\x03 \x03(\v2'.gang.worker.v1.Redirect.AddressesEntryR\taddresses\x1a;\n" +
+	"\rReplicasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\b\n" +
 	"\x06Finish\"\x98\x01\n" +
@@ -3234,7 +3325,7 @@ func file_internal_protocol_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(PublicationDemand)(0),          // 1: gang.worker.v1.PublicationDemand
@@ -3248,63 +3339,66 @@ var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(*Capture)(nil),                 // 9: gang.worker.v1.Capture
 	(*Resume)(nil),                  // 10: gang.worker.v1.Resume
 	(*Save)(nil),                    // 11: gang.worker.v1.Save
-	(*Finish)(nil),                  // 12: gang.worker.v1.Finish
-	(*Presave)(nil),                 // 13: gang.worker.v1.Presave
-	(*Precopy)(nil),                 // 14: gang.worker.v1.Precopy
-	(*Probe)(nil),                   // 15: gang.worker.v1.Probe
-	(*MemoryChange)(nil),            // 16: gang.worker.v1.MemoryChange
-	(*Scan)(nil),                    // 17: gang.worker.v1.Scan
-	(*Receive)(nil),                 // 18: gang.worker.v1.Receive
-	(*WorkAtRisk)(nil),              // 19: gang.worker.v1.WorkAtRisk
-	(*Place)(nil),                   // 20: gang.worker.v1.Place
-	(*Stop)(nil),                    // 21: gang.worker.v1.Stop
-	(*Signal)(nil),                  // 22: gang.worker.v1.Signal
-	(*Throttle)(nil),                // 23: gang.worker.v1.Throttle
-	(*Pause)(nil),                   // 24: gang.worker.v1.Pause
-	(*Repin)(nil),                   // 25: gang.worker.v1.Repin
-	(*RepinnedRank)(nil),            // 26: gang.worker.v1.RepinnedRank
-	(*Result)(nil),                  // 27: gang.worker.v1.Result
-	(*RankImage)(nil),               // 28: gang.worker.v1.RankImage
-	(*MovingVolume)(nil),            // 29: gang.worker.v1.MovingVolume
-	(*VolumeCopies)(nil),            // 30: gang.worker.v1.VolumeCopies
-	(*Failure)(nil),                 // 31: gang.worker.v1.Failure
-	(*Report)(nil),                  // 32: gang.worker.v1.Report
-	(*RankExit)(nil),                // 33: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 34: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 35: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 36: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 37: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 38: gang.worker.v1.ReadStdinRequest
-	nil,                             // 39: gang.worker.v1.PackedFields.ImagesEntry
-	nil,                             // 40: gang.worker.v1.PackedFields.ReplicasEntry
-	nil,                             // 41: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 42: gang.worker.v1.Result.PidsEntry
-	(*HostFileList_DataSet)(nil),    // 43: gang.worker.v1.HostFileList.DataSet
-	(*gangpb.JobIncarnation)(nil),   // 44: gang.v1.JobIncarnation
-	(*vnetpb.GatewayRequest)(nil),   // 45: gang.vnet.v1.GatewayRequest
-	(*gangpb.SavedImage)(nil),       // 46: gang.v1.SavedImage
-	(*gangpb.Job)(nil),              // 47: gang.v1.Job
-	(*gangpb.JobSignal)(nil),        // 48: gang.v1.JobSignal
-	(*gangpb.CheckpointPlan)(nil),   // 49: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 50: google.protobuf.Duration
-	(*stragglerpb.Restraint)(nil),   // 51: gang.straggler.v1.Restraint
-	(*vnetpb.StreamCounters)(nil),   // 52: gang.vnet.v1.StreamCounters
-	(*gangpb.PrepareTimes)(nil),     // 53: gang.v1.PrepareTimes
-	(*gangpb.Cause)(nil),            // 54: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 55: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 56: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 57: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 58: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 59: gang.v1.LogRecord
-	(*emptypb.Empty)(nil),           // 60: google.protobuf.Empty
-	(*gangpb.Chunk)(nil),            // 61: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 62: gang.pmi.v1.BarrierResponse
-	(*vnetpb.GatewayResponse)(nil),  // 63: gang.vnet.v1.GatewayResponse
+	(*Redirect)(nil),                // 12: gang.worker.v1.Redirect
+	(*Finish)(nil),                  // 13: gang.worker.v1.Finish
+	(*Presave)(nil),                 // 14: gang.worker.v1.Presave
+	(*Precopy)(nil),                 // 15: gang.worker.v1.Precopy
+	(*Probe)(nil),                   // 16: gang.worker.v1.Probe
+	(*MemoryChange)(nil),            // 17: gang.worker.v1.MemoryChange
+	(*Scan)(nil),                    // 18: gang.worker.v1.Scan
+	(*Receive)(nil),                 // 19: gang.worker.v1.Receive
+	(*WorkAtRisk)(nil),              // 20: gang.worker.v1.WorkAtRisk
+	(*Place)(nil),                   // 21: gang.worker.v1.Place
+	(*Stop)(nil),                    // 22: gang.worker.v1.Stop
+	(*Signal)(nil),                  // 23: gang.worker.v1.Signal
+	(*Throttle)(nil),                // 24: gang.worker.v1.Throttle
+	(*Pause)(nil),                   // 25: gang.worker.v1.Pause
+	(*Repin)(nil),                   // 26: gang.worker.v1.Repin
+	(*RepinnedRank)(nil),            // 27: gang.worker.v1.RepinnedRank
+	(*Result)(nil),                  // 28: gang.worker.v1.Result
+	(*RankImage)(nil),               // 29: gang.worker.v1.RankImage
+	(*MovingVolume)(nil),            // 30: gang.worker.v1.MovingVolume
+	(*VolumeCopies)(nil),            // 31: gang.worker.v1.VolumeCopies
+	(*Failure)(nil),                 // 32: gang.worker.v1.Failure
+	(*Report)(nil),                  // 33: gang.worker.v1.Report
+	(*RankExit)(nil),                // 34: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 35: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 36: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 37: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 38: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 39: gang.worker.v1.ReadStdinRequest
+	nil,                             // 40: gang.worker.v1.PackedFields.ImagesEntry
+	nil,                             // 41: gang.worker.v1.PackedFields.ReplicasEntry
+	nil,                             // 42: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 43: gang.worker.v1.Redirect.ReplicasEntry
+	nil,                             // 44: gang.worker.v1.Redirect.AddressesEntry
+	nil,                             // 45: gang.worker.v1.Result.PidsEntry
+	(*HostFileList_DataSet)(nil),    // 46: gang.worker.v1.HostFileList.DataSet
+	(*gangpb.JobIncarnation)(nil),   // 47: gang.v1.JobIncarnation
+	(*vnetpb.GatewayRequest)(nil),   // 48: gang.vnet.v1.GatewayRequest
+	(*gangpb.SavedImage)(nil),       // 49: gang.v1.SavedImage
+	(*gangpb.Job)(nil),              // 50: gang.v1.Job
+	(*gangpb.JobSignal)(nil),        // 51: gang.v1.JobSignal
+	(*gangpb.CheckpointPlan)(nil),   // 52: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 53: google.protobuf.Duration
+	(*stragglerpb.Restraint)(nil),   // 54: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 55: gang.vnet.v1.StreamCounters
+	(*gangpb.PrepareTimes)(nil),     // 56: gang.v1.PrepareTimes
+	(*gangpb.Cause)(nil),            // 57: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 58: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 59: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 60: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 61: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 62: gang.v1.LogRecord
+	(*emptypb.Empty)(nil),           // 63: google.protobuf.Empty
+	(*gangpb.Chunk)(nil),            // 64: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 65: gang.pmi.v1.BarrierResponse
+	(*vnetpb.GatewayResponse)(nil),  // 66: gang.vnet.v1.GatewayResponse
 }
 var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
-	44, // 0: gang.worker.v1.CallGatewayRequest.job:type_name -> gang.v1.JobIncarnation
-	45, // 1: gang.worker.v1.CallGatewayRequest.request:type_name -> gang.vnet.v1.GatewayRequest
-	44, // 2: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	47, // 0: gang.worker.v1.CallGatewayRequest.job:type_name -> gang.v1.JobIncarnation
+	48, // 1: gang.worker.v1.CallGatewayRequest.request:type_name -> gang.vnet.v1.GatewayRequest
+	47, // 2: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
 	4,  // 3: gang.worker.v1.Command.packed:type_name -> gang.worker.v1.PackedFields
 	5,  // 4: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
 	6,  // 5: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
@@ -3312,97 +3406,100 @@ var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
 	8,  // 7: gang.worker.v1.Command.freeze:type_name -> gang.worker.v1.Freeze
 	9,  // 8: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
 	11, // 9: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
-	12, // 10: gang.worker.v1.Command.finish:type_name -> gang.worker.v1.Finish
-	14, // 11: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
-	18, // 12: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
-	20, // 13: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
-	21, // 14: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
-	22, // 15: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
-	23, // 16: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
-	25, // 17: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
+	13, // 10: gang.worker.v1.Command.finish:type_name -> gang.worker.v1.Finish
+	15, // 11: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
+	19, // 12: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
+	21, // 13: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
+	22, // 14: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
+	23, // 15: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
+	24, // 16: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
+	26, // 17: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
 	10, // 18: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
-	17, // 19: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
-	15, // 20: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
-	13, // 21: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
-	24, // 22: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
-	39, // 23: gang.worker.v1.PackedFields.images:type_name -> gang.worker.v1.PackedFields.ImagesEntry
-	40, // 24: gang.worker.v1.PackedFields.replicas:type_name -> gang.worker.v1.PackedFields.ReplicasEntry
-	46, // 25: gang.worker.v1.PackedFields.volumes:type_name -> gang.v1.SavedImage
-	47, // 26: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	47, // 27: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	48, // 28: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
-	49, // 29: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	50, // 30: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	41, // 31: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	49, // 32: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
-	50, // 33: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	50, // 34: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	47, // 35: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	28, // 36: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	19, // 37: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	50, // 38: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	50, // 39: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	47, // 40: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	50, // 41: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	48, // 42: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	50, // 43: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	51, // 44: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
-	31, // 45: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	42, // 46: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	52, // 47: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	28, // 48: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	46, // 49: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	46, // 50: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	46, // 51: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	46, // 52: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
-	31, // 53: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
-	26, // 54: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	19, // 55: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	16, // 56: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	53, // 57: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	46, // 58: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	29, // 59: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
-	30, // 60: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
-	0,  // 61: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	54, // 62: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	55, // 63: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	56, // 64: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	33, // 65: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	50, // 66: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	31, // 67: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	1,  // 68: gang.worker.v1.Report.publication_demand:type_name -> gang.worker.v1.PublicationDemand
-	57, // 69: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	43, // 70: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
-	44, // 71: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	44, // 72: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	58, // 73: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	44, // 74: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	59, // 75: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	44, // 76: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	46, // 77: gang.worker.v1.PackedFields.ImagesEntry.value:type_name -> gang.v1.SavedImage
-	3,  // 78: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	44, // 79: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	44, // 80: gang.worker.v1.Worker.CheckIntegrity:input_type -> gang.v1.JobIncarnation
-	44, // 81: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	35, // 82: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	36, // 83: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	37, // 84: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	38, // 85: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	2,  // 86: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
-	27, // 87: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	32, // 88: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	60, // 89: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
-	34, // 90: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	61, // 91: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	62, // 92: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	60, // 93: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	61, // 94: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	63, // 95: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
-	87, // [87:96] is the sub-list for method output_type
-	78, // [78:87] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	18, // 19: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
+	16, // 20: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
+	14, // 21: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
+	25, // 22: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
+	12, // 23: gang.worker.v1.Command.redirect:type_name -> gang.worker.v1.Redirect
+	40, // 24: gang.worker.v1.PackedFields.images:type_name -> gang.worker.v1.PackedFields.ImagesEntry
+	41, // 25: gang.worker.v1.PackedFields.replicas:type_name -> gang.worker.v1.PackedFields.ReplicasEntry
+	49, // 26: gang.worker.v1.PackedFields.volumes:type_name -> gang.v1.SavedImage
+	50, // 27: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	50, // 28: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	51, // 29: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
+	52, // 30: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	53, // 31: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	42, // 32: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	43, // 33: gang.worker.v1.Redirect.replicas:type_name -> gang.worker.v1.Redirect.ReplicasEntry
+	44, // 34: gang.worker.v1.Redirect.addresses:type_name -> gang.worker.v1.Redirect.AddressesEntry
+	52, // 35: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	53, // 36: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	53, // 37: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	50, // 38: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	29, // 39: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	20, // 40: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	53, // 41: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	53, // 42: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	50, // 43: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	53, // 44: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	51, // 45: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	53, // 46: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	54, // 47: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	32, // 48: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	45, // 49: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	55, // 50: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	29, // 51: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	49, // 52: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	49, // 53: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	49, // 54: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	49, // 55: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	32, // 56: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
+	27, // 57: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	20, // 58: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	17, // 59: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	56, // 60: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	49, // 61: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	30, // 62: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	31, // 63: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	0,  // 64: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	57, // 65: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	58, // 66: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	59, // 67: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	34, // 68: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	53, // 69: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	32, // 70: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	1,  // 71: gang.worker.v1.Report.publication_demand:type_name -> gang.worker.v1.PublicationDemand
+	60, // 72: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	46, // 73: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
+	47, // 74: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	47, // 75: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	61, // 76: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	47, // 77: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	62, // 78: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	47, // 79: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	49, // 80: gang.worker.v1.PackedFields.ImagesEntry.value:type_name -> gang.v1.SavedImage
+	3,  // 81: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	47, // 82: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	47, // 83: gang.worker.v1.Worker.CheckIntegrity:input_type -> gang.v1.JobIncarnation
+	47, // 84: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	36, // 85: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	37, // 86: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	38, // 87: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	39, // 88: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	2,  // 89: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
+	28, // 90: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	33, // 91: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	63, // 92: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
+	35, // 93: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	64, // 94: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	65, // 95: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	63, // 96: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	64, // 97: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	66, // 98: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
+	90, // [90:99] is the sub-list for method output_type
+	81, // [81:90] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }
@@ -3430,6 +3527,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 		(*Command_Probe)(nil),
 		(*Command_Presave)(nil),
 		(*Command_Pause)(nil),
+		(*Command_Redirect)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3437,7 +3535,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_workerpb_worker_proto_rawDesc), len(file_internal_protocol_workerpb_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -22,6 +22,8 @@ type WriterOptions struct {
 	// StreamTo is the optional address of a store that receives new blocks while they are written,
 	// which paces the writer. A failure of the stream does not fail the writer.
 	StreamTo string
+	// StreamContext, if set, ends the stream early.
+	StreamContext context.Context
 	// Admit, if set, is called before byteCount bytes are stored. Its error fails the writer.
 	Admit func(byteCount int) error
 }
@@ -72,13 +74,17 @@ func (s *Store) NewWriter(ctx context.Context, jobID string, base *Image, option
 		ownBase.Close()
 		return nil, ownBase.wrapError("fetch base", err)
 	}
-	return &Writer{
+	w := &Writer{
 		base:        ownBase,
 		damageCount: damageCount,
 		admit:       options.Admit,
 		appender:    newAppender(ownBase.lineage, options.StreamTo, s.getTransfer(ctx, pacing.Save).GetClass()),
 		leaves:      map[uint64]*leafChange{},
-	}, nil
+	}
+	if options.StreamContext != nil {
+		context.AfterFunc(options.StreamContext, w.appender.stopStream)
+	}
+	return w, nil
 }
 
 func (s *Store) openBase(jobID string, base *Image) (*Image, error) {

@@ -1,0 +1,21 @@
+# A slow path to a replica host
+
+## The problem
+
+In [the second full run](full-size-job.md#the-second-full-run), half of the 256 hosts had finished their presave after 79 s, and 90% after 104 s. The last took 473 s. The job was held before its first full checkpoint,
+and a host failure then rolled back ten minutes. The last host sent 11 MB/s, and retransmitted 14% of that. Plain TCP from it reached 17 MiB/s to its replica host, and 154 MiB/s to another.
+The replica host's CPUs were 40% stolen by its hypervisor. Nothing was silent or lossy enough for a quarantine: it answered every ping, and the ranks' small messages got through.
+
+A commit waits for the slowest of hundreds of paths, and the leader keeps each replica host so that saves stay incremental. So the same path would have delayed every later cut.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Abort the cut and avoid that host, as for a silent replica | Not built. An abort releases what all other hosts have sent: on nine machines, the save after an abort sent 5.7 GiB a host instead of 3 |
+| End the presave at 90%, and leave the rest to the pause | Not built. The disk would absorb it, but the commit still waits for the same path |
+| Send to two replica hosts, and take the first | Not built. Both would share the writer's link, which is the limit when the writer is the slow side |
+| **Redirect the one writer while the cut goes on** | Chosen |
+
+Only the coordinator can tell that a host is slow, by comparing it with the others. Its rule uses only what reports had already: the bytes that each host has transferred.
+The new replica host needs the whole image, so the rule compares the projected remaining time with the time of that, and not with a fixed ratio. It cannot tell which end is slow, which is why it demands a factor of two, and redirects a writer once an hour at most.
