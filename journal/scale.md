@@ -164,3 +164,8 @@ These runs preceded 31b3b2c. Those with 10 and 100 hosts used one machine of 8 c
   no healthy host was declared failed. Four cuts were aborted without a fault, and recovery took 7.5 s after a pause and 4.6 s after a crash.
 - **Overload breaks this.** With all 1,200 agents on one machine of 8 cores, the CPUs were saturated and placement took 2.0 s. In one minute
   without faults, hosts were declared failed 169 times and jobs restarted 81 times. A host that is silent for 3 s counts as failed, whatever the cause.
+
+## The question for 5,000 hosts
+
+Are 90,112 modelled ranks on 5,000 hosts placed in 2 s, with a leader of at most 2 cores and 2 GiB and reads in 0.3 s, through a rack's failure and a change of leader? The modelled hosts need about 90 busy cores,
+so one machine of 32 would measure its own overload. The run uses the 43 machines of [the wide job](wide-jobs.md#the-question-for-separate-machines).
