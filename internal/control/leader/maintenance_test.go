@@ -214,3 +214,18 @@ func TestEvictionEndsABatchJobThatCannotBeSaved(t *testing.T) {
 		h.expectJob(job, expectedState, 1, "evicted the job, which could not be saved")
 	}
 }
+
+func TestCoordinatorOnItsOwnHostMeetsTheConstraint(t *testing.T) {
+	h := newHarness(t, 4)
+	for index, name := range h.names {
+		h.restart(name, false)
+		description := h.agents[name].description
+		// With every CPU reserved, the coordinator prefers an idle machine.
+		description.Cpus, description.Address = []int32{0, 1}, &gangpb.HostAddress{Control: name + ":7410"}
+		if h.agents[name+":7410"] = h.agents[name]; index >= 2 {
+			description.Labels = []string{"fast"}
+		}
+	}
+	h.advance(time.Second)
+	h.expectHosts(h.submit(constrain(newSpec(2), "fast")), "host-2", "host-3")
+}
