@@ -38,7 +38,7 @@ type agentThreads struct {
 }
 
 // ConfineAgent raises the CPU priority of the calling process. If the host has CPUs of its own
-// outside the reserved zone, it also confines the process to them and to those that slots lend.
+// outside the reserved zone, it also confines the process to those of batch jobs and to those that slots lend.
 // It starts the probes of the host's speed. After an error, whatever succeeded stays in force.
 func (z *Zones) ConfineAgent() error {
 	a := &z.agent
@@ -124,12 +124,33 @@ func (a *agentThreads) applyAffinity() error {
 }
 
 func (a *agentThreads) applyAffinityLocked() error {
-	cpus := slices.Concat(a.zones.GetHousekeepingCPUs(), a.listLentCPUsLocked())
+	cpus := slices.Concat(a.zones.listBatchCPUs(), a.listLentCPUsLocked())
 	set := newCPUSet(cpus)
 	if err := forEachOwnThread(func(id int) error { return unix.SchedSetaffinity(id, set) }); err != nil {
 		return fmt.Errorf("set the agent's affinity to CPUs %v: %w", cpus, err)
 	}
 	return nil
+}
+
+// followExtension gives the agent the CPUs of batch jobs, because it does most of the work of a short one. No slot has a process,
+// and a descendant that started during the extension, such as the writer of an output, must not keep the reserved CPUs.
+func (a *agentThreads) followExtension() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.isConfined {
+		return nil
+	}
+	if err := a.applyAffinityLocked(); err != nil || a.zones.isExtended.Load() {
+		return err
+	}
+	listThreads := func() (ids []int) {
+		for _, pid := range proctree.ListTree(os.Getpid())[1:] {
+			ids = append(ids, proctree.ListThreads(pid)...)
+		}
+		return ids
+	}
+	set := newCPUSet(a.zones.GetHousekeepingCPUs())
+	return forEachListedThread(listThreads, func(id int) error { return unix.SchedSetaffinity(id, set) })
 }
 
 func forEachOwnThread(apply func(threadID int) error) error {

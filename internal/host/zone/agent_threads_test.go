@@ -62,4 +62,17 @@ func TestAgentUsesOnlyHousekeepingAndLentCPUs(t *testing.T) {
 	slot.LendCPUs()
 	slot.Release()
 	expectAffinity(cpus[1:2])
+
+	if _, err := z.NewBatchGroup("job"); err != nil {
+		t.Fatal(err)
+	}
+	expectAffinity(cpus[:2])
+	child := startScript(t, "exec sleep 60", func(int) error { return nil }).Process.Pid
+	if slot, err = z.Reserve(1, 1<<20); err != nil {
+		t.Fatal(err)
+	}
+	if expectAffinity(cpus[1:2]); !slices.Equal(getAffinity(t, child), cpus[1:2]) {
+		t.Errorf("beside a rank, the agent's child has CPUs %v, expected %v", getAffinity(t, child), cpus[1:2])
+	}
+	slot.Release()
 }

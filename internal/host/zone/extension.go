@@ -1,6 +1,8 @@
 package zone
 
-// While a host has no rank, its batch jobs may use all its CPUs. The first slot takes them back before its VM has a process.
+import "errors"
+
+// While a host has no rank, its batch jobs and its agent may use all its CPUs. The first slot takes them back before its VM has a process.
 
 // listBatchCPUs returns the CPUs on which batch jobs run now.
 func (z *Zones) listBatchCPUs() []int {
@@ -29,7 +31,7 @@ func (z *Zones) updateExtension() {
 	z.updatePartition()
 	current := z.listBatchCPUs()
 	z.isExtended.Store(z.shouldExtend())
-	if err := z.moveCommodityZone(current, z.listBatchCPUs()); err != nil {
+	if err := errors.Join(z.moveCommodityZone(current, z.listBatchCPUs()), z.agent.followExtension()); err != nil {
 		z.config.Logger.Warn("cannot change the CPUs of the commodity zone", "cpus", z.listBatchCPUs(), "error", err)
 	}
 }
