@@ -33,8 +33,10 @@ var ErrNotLeader = status.Error(codes.Unavailable, "this manager is not the lead
 type LeaderConn struct {
 	managers managerList
 	// The index in managers at which calls start.
-	current        atomic.Int32
-	retryTimeout   time.Duration
+	current      atomic.Int32
+	retryTimeout time.Duration
+	// resumeTimeouts is by full method name.
+	resumeTimeouts map[string]time.Duration
 	onLeaderAnswer func(announced []string)
 }
 
@@ -91,6 +93,12 @@ func (c *LeaderConn) SetRetryTimeout(timeout time.Duration) {
 	c.retryTimeout = timeout
 }
 
+// SetResumeTimeouts replaces the retry timeout of unary calls, by full method name, if a leader has worked
+// on the call and some manager still answers. It must precede the first call.
+func (c *LeaderConn) SetResumeTimeouts(timeouts map[string]time.Duration) {
+	c.resumeTimeouts = timeouts
+}
+
 // SetFailureTimeout makes the connection leave a manager that is silent for half of getTimeout's
 // result. It must precede the first call.
 func (c *LeaderConn) SetFailureTimeout(getTimeout func() time.Duration) {
@@ -99,7 +107,7 @@ func (c *LeaderConn) SetFailureTimeout(getTimeout func() time.Duration) {
 
 // Invoke implements grpc.ClientConnInterface.
 func (c *LeaderConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	return c.repeatCall(ctx, func(index int) (bool, error) {
+	return c.repeatCall(ctx, c.resumeTimeouts[method], func(index int) (bool, error) {
 		manager := c.managers.getConns()[index]
 		manager.callCount.Add(1)
 		defer manager.callCount.Add(-1)
@@ -114,7 +122,7 @@ func (c *LeaderConn) Invoke(ctx context.Context, method string, request, reply a
 // NewStream implements grpc.ClientConnInterface.
 func (c *LeaderConn) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	var stream grpc.ClientStream
-	err := c.repeatCall(ctx, func(index int) (_ bool, err error) {
+	err := c.repeatCall(ctx, 0, func(index int) (_ bool, err error) {
 		manager := c.managers.getConns()[index]
 		onFinish := grpc.OnFinish(func(err error) {
 			if status.Code(err) == codes.Unavailable {
@@ -139,11 +147,11 @@ func (c *LeaderConn) Close() error {
 	return c.managers.close()
 }
 
-func (c *LeaderConn) repeatCall(ctx context.Context, call func(index int) (wasConnected bool, err error)) error {
+func (c *LeaderConn) repeatCall(ctx context.Context, resumeTimeout time.Duration, call func(index int) (wasConnected bool, err error)) error {
 	var firstFailure time.Time
 	// lastFailure is that of the newest round, and the leader's own if it has answered.
 	var lastFailure error
-	hasLeaderAnswered := false
+	hasLeaderAnswered, hasManagerAnswered, wasHeld := false, false, false
 	delay := minRetryDelay
 	for attempt := 1; ; attempt++ {
 		index := c.selectManager()
@@ -160,13 +168,19 @@ func (c *LeaderConn) repeatCall(ctx context.Context, call func(index int) (wasCo
 			lastFailure, hasLeaderAnswered = err, wasConnected && !errors.Is(err, ErrNotLeader)
 		}
 		// A follower answers at once, so a manager that held the call for longer was the leader.
-		if attempt == 1 || wasConnected && time.Since(startTime) > maxRedirectionTime {
+		isHeld := wasConnected && time.Since(startTime) > maxRedirectionTime
+		if attempt == 1 || isHeld {
 			firstFailure = time.Now()
 		}
+		wasHeld, hasManagerAnswered = wasHeld || isHeld, hasManagerAnswered || wasConnected
 		if attempt%len(c.managers.getConns()) != 0 {
 			continue
 		}
-		if hasLeaderAnswered = false; c.retryTimeout > 0 && time.Since(firstFailure) > c.retryTimeout {
+		timeout := c.retryTimeout
+		if wasHeld && hasManagerAnswered {
+			timeout = max(timeout, resumeTimeout)
+		}
+		if hasLeaderAnswered, hasManagerAnswered = false, false; c.retryTimeout > 0 && time.Since(firstFailure) > timeout {
 			return lastFailure
 		}
 		select {
