@@ -212,6 +212,8 @@ func TestRandomResumesFollowTheHostsRenames(t *testing.T) {
 			RunOnHost(base, "mkdir active archive; cd active; "+resumeModelInput)
 			RunOnHost(m.plain, resumeModelInput)
 			m.job = StartLiveJob(t, base)
+			m.job.publishedPaths = PublishedPaths{All: seed%2 == 1}
+			m.job.Restart()
 			m.mount = m.job.Mount(0, 0)
 			runScripts := func() (scripts []string) {
 				for range 1 + m.random.IntN(2) {
@@ -232,13 +234,12 @@ func TestRandomResumesFollowTheHostsRenames(t *testing.T) {
 				if m.random.IntN(3) == 0 {
 					m.committedScripts = append(m.committedScripts, runScripts()...)
 					resume, committedDirectory = m.job.saveResumePoint(), m.directory
-					m.Log("commit")
+					if m.Log("commit"); m.job.publishedPaths.All {
+						m.startTransfer(Additions{Publication: &Publication{Paths: m.job.publishedPaths}})()
+					}
 				}
 				runScripts()
-				if m.random.IntN(4) > 0 {
-					m.Log("transfer")
-					ExpectEqual(t, "the warnings", strings.Join(m.job.WriteLiveOutput(false).Warnings, "; "), "")
-				}
+				m.startTransfer(Additions{})()
 				if m.directory != committedDirectory && m.random.IntN(2) == 0 {
 					m.renameOnHost(committedDirectory)
 				}
