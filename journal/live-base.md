@@ -47,6 +47,10 @@ Comparing the tail with the file cannot tell a repeated transfer from another jo
 So the file itself has a record for each job, written before and after the append. What a rolled-back run appended is truncated if nothing follows it, and is a conflict otherwise.
 A file that the job creates with `O_APPEND` has a tail at offset 0. Without that, five of six array tasks that began one log ended in a conflict.
 
+An append is written in place, and gets the job's time only afterwards. A job that removed the file after its checkpoint saw it again while the publication ran, and its next `>>` would have continued the old lines.
+Pausing a publication at every third step showed that in 3 of 16 runs. An open-ended range of times would hide every later file of that name. So the server lists the appended paths at each snapshot, and ignores a removed one
+until that snapshot is published. A `gang fetch` of a running job still has this window, because the server does not learn of it.
+
 Equal contents were no conflict at first. Three tasks that each raised a counter under `flock` then all succeeded, with a counter of 1. They now count if the job had read the file or taken a lock.
 
 ## Python
@@ -68,7 +72,8 @@ Again at a load of 150, after the hosts began to confirm attributes and missing 
 | The same in a batch job | 148, 174, 144 | 234, 158, 196 |
 | A package in `PYTHONPATH` | 144, 160, 132 | 185, 190, 194 |
 
-I expected the confirmation to halve the first row, and it gained nothing that this load let me see. It stays, because it takes those calls of all ranks off the one server. I have no profile of that row.
+I expected the confirmation to halve the first row, and it gained nothing that this load let me see. It stays, because it takes those calls of all ranks off the one server. A later profile, at a load of 140 with the packages six directories deep, had 860 ms against 140: 1,110 calls of `stat` took 60% of the time in system calls and 215 opens 19%, while the server and the client used a third of one CPU.
+Each component of a path is a request, so the time is latency, and no function stands out.
 
 A call through FUSE cannot meet 1.5 times: an import opens about 200 files, and the kernel may cache nothing that another rank or the host can change. So the libraries of an environment are read-only
 mounts of the host's directory, as all of `$HOME`'s directories were before. This is a search for markers, but a miss costs only time, and a wrong hit gives `EROFS`. The directories on the way to such a mount are

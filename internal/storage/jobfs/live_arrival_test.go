@@ -334,3 +334,30 @@ func TestEmptyDirectoryArrivesWhereTheJobHadOne(t *testing.T) {
 	RunOnHost(base, "mkdir removed undone; mkdir -m 1700 unmarked")
 	ExpectEqual(t, "the directories", j.Mount(0, 0).RunScript(t, "ls"), "removed undone")
 }
+
+func TestRemovedFileStaysHiddenWhileAPublicationAppendsToIt(t *testing.T) {
+	for stepIndex, isPaused := int64(0), true; isPaused; stepIndex += 3 {
+		isPaused = false
+		t.Run(fmt.Sprint(stepIndex), func(t *testing.T) {
+			j := startPublishingJob(t, map[string]string{"input": "old\n"}, PublishedPaths{All: true})
+			mount := j.mounts[0]
+			mount.RunScript(t, "mkdir removed renamed; for name in input created removed/list renamed/list; do echo own >>$name; done")
+			j.Checkpoint(j.mounts...)
+			mount.RunScript(t, "rm -r input created removed; mv renamed kept")
+			publication := &Publication{Paths: j.publishedPaths}
+			paused := j.startPausedTransfer(stepIndex, Additions{Publication: publication})
+			view := mount.RunScript(t, "ls")
+			select {
+			case <-paused.done:
+			default:
+				isPaused = true
+			}
+			paused.finish(t, false)
+			ExpectEqual(t, "the view during the publication", view, "kept")
+			j.sequence = publication.Result.Sequence
+			j.server.RecordPublication(j.sequence, j.unwritten)
+			RunOnHost(j.WorkingDirectory, "echo other >>created")
+			ExpectEqual(t, "the view after someone else's append", mount.RunScript(t, "ls"), "created kept")
+		})
+	}
+}

@@ -230,7 +230,7 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 	for _, name := range slices.Sorted(maps.Keys(result.entries)) {
 		switch entry, status := directory.Children.ByName[name], result.entries[name]; {
 		case status == nil || isRootsDirectory(directory, name):
-		case entry == nil && (!directory.isWhitedOut(name, status) || result.disprovedWhiteouts[name] == directory.Children.Whiteouts[name]):
+		case entry == nil && !s.isHiddenEntry(directory, name, status, result):
 			if !s.tree.hasCapacity() {
 				return wire.GuestError(unix.ENOSPC)
 			}

@@ -59,7 +59,7 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 			}
 		}
 	}
-	if s.config.ReadLaterOutput == nil {
+	if s.recordPendingAppends(saved); s.config.ReadLaterOutput == nil {
 		return nil
 	}
 	return s.config.ReadLaterOutput(func(later sparse.Reader) error { return s.hideLaterOutput(ctx, later, manifest.Id) })

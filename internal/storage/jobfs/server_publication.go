@@ -302,6 +302,7 @@ func (s *Server) RecordPublication(sequence uint64, unwritten UnwrittenVersions)
 	defer s.mu.Unlock()
 	if p := &s.publication; sequence > p.published {
 		close(p.advanced)
+		s.forgetPublishedAppends()
 		p.published, p.unwritten, p.advanced = sequence, unwritten, make(chan struct{})
 		s.watchPublishedFiles()
 	}

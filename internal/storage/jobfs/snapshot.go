@@ -54,6 +54,7 @@ func (s *Server) Snapshot() (*Snapshot, error) {
 		storage.backing.Generation++
 		return nil
 	})
+	s.recordPendingAppends(snapshot.tree)
 	s.snapshot, s.publication.saved, s.publication.previousSaved = snapshot, s.tree.lastSequence, s.publication.saved
 	s.publication.publishable, s.publication.previousPublishable = s.tree.lastSequence, s.publication.publishable
 	return snapshot, nil
