@@ -251,7 +251,12 @@ func TestChangesUnderBothNamesOfADirectoryFailTheJob(t *testing.T) {
 		mount.RunScript(t, jobScript)
 		command := mount.RunShell("ls active")
 		Check(command.Start())
-		if err := <-j.fatalErrors; !errors.Is(err, ErrBaseChanged) || !strings.Contains(err.Error(), base+"/active") {
+		var err error
+		select {
+		case err = <-j.fatalErrors:
+		case <-time.After(2 * time.Minute):
+		}
+		if !errors.Is(err, ErrBaseChanged) || !strings.Contains(err.Error(), base+"/active") {
 			t.Errorf("error %v after %s, expected ErrBaseChanged with the path", err, hostScript)
 		}
 		j.Stop()
