@@ -25,20 +25,3 @@ MPI: a job was placed beside ranks, confined to the commodity CPUs, and then thr
 - **A replaced root restarts the job** (`root_replaced`). The old runtime left it with a read-only file.
 
 Running the same commands under the previous release and comparing the output found what the tests had missed: MPI's PMIx variables had leaked into the environment of batch jobs.
-
-## The start rate
-
-The goal was 200 starts a second. The first guess was that `gang submit` limits the rate, since it waited for each job's commit. Submitting 32 at a time made it worse: 400 jobs took 69 s on four busy CPUs, or 5.8 a second instead of 12.5.
-With 64 jobs on a host, three costs were quadratic:
-
-| Cost | Share of the CPU time | Fix |
-|---|---|---|
-| Each job's report listed the usage of all batch groups | 29% | A batch job's reports have no host signals |
-| Each directive reapplied the retention of all stored jobs | 11.5%, with serial submission | An equal entry waits for the next refresh |
-| Each memory update rewrote all limits | 7.6% | Small changes are not written. The reads remain, at 6% |
-
-The profile is flat after that. A job starts three processes of the `gang` executable (the sandbox's launcher and init, and the writer of its output), whose package initialization takes 6%; the client's search for roots takes 3%, and the leader's directives 3.5%.
-
-On those four CPUs, three alternating runs of 200 jobs gave 9.3 to 21.1 a second for the third release, 7.3 to 10.3 with serial submission, and 10.5 to 12.8 with parallel submission.
-The second guess was thus that CPU time is the limit, and that a large machine would be much faster. On 32 idle cores the rate is 26.5, against the third release's 28.7, with an average of only 7 cores in use.
-Submission ends after a quarter of the time, so a serial step after it limits the rate. Which one has not been measured.

@@ -22,8 +22,20 @@ second PMI exchange (MPICH failed at its second `MPI_Init`), no smaller steps, n
 ## Measurements
 
 Four vCPUs of a busy machine. [performance.md](../docs/performance.md#steps) has the start times: an MPI step takes 0.17 to 1.28 times as long as under `mpirun`.
-A step of `/bin/true` takes 30 ms against MPICH's 7, so the target of twice `mpirun` is missed there. About 17 ms are the initializers of `gang` up to this
-package. Without its import of the API's types they would be about 9, which does not reach the target either, so that was not done.
+A step of `/bin/true` took 27 to 32 ms against MPICH's 7 to 9. In one run of 32 ms, the medians were:
+
+| Part | ms |
+|---|---|
+| `mpirun` loads and executes `gang`, whose initializers run up to this package | 16.4 |
+| Signal handlers; the command line | 1.3; 0.6 |
+| The lease | 1.1 |
+| Connections to the 4 servers | 3.1 |
+| The tasks' environments and their messages | 1.3 |
+| The servers start the tasks and report their exits | 6.1 |
+
+Go initializes, of the packages whose imports are done, the first by name. This package imported gRPC through `guestenv` and `vnet`, which put etcd and Prometheus before it. Without those two imports a step takes
+23.7 and 23.8 ms, against 27.0 and 29.4 in alternating runs. **The target of twice `mpirun` is still missed**, and no trimming reaches it: the executable needs 7.5 ms to get to this package, which is all of `mpirun`'s time.
+A client in the guest library that hands its arguments and streams to the resident server would, by an estimate of 12 ms. It was not built, because descriptors would be in transit during checkpoints.
 
 Four ranks of a trivial MPICH program, three runs of each kind with five checkpoints:
 
