@@ -69,6 +69,8 @@ func listOperations(events []harness.Event, kind operationEvents) (operations []
 		if isRunning && slices.Contains(kind.ends, event.Type) {
 			operations[len(operations)-1].end = event
 		} else if !isRunning && event.Type == kind.start {
+			// The steps during a presave are not quiet.
+			event.Time = event.Time.Add(-time.Duration(event.PresaveSeconds * float64(time.Second)))
 			operations = append(operations, operation{start: event})
 		}
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"os"
@@ -142,6 +143,9 @@ func (s *series) printSummary() {
 				fmt.Printf("%s, job %d, seconds lost: %s\n", run.name, jobIndex, formatBreakdown(run.computeBreakdown(job, s.getQuietSeconds(runIndex, job))))
 			}
 		}
+	}
+	if index := slices.IndexFunc(s.runs, func(run runResult) bool { return !run.isTruncated && len(run.jobs) > 0 }); index >= 0 {
+		fmt.Printf("the whole output has the SHA-256 prefix %.8x\n", sha256.Sum256([]byte(s.runs[index].jobs[0].stdout)))
 	}
 	if slices.ContainsFunc(s.runs, func(run runResult) bool { return run.isPlainMPI && !run.isTruncated }) {
 		fmt.Println("all output equals that of plain MPI")

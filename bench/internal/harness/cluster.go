@@ -61,6 +61,7 @@ type Event struct {
 	PredictedSeconds float64   `json:"predicted_cost_seconds"`
 	PauseSeconds     float64   `json:"pause_seconds"`
 	StoredBytes      float64   `json:"stored_bytes"`
+	PresaveSeconds   float64   `json:"presave_seconds"`
 	RecoveryTimes
 }
 

@@ -17,8 +17,12 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
-// maxTaskAttemptCount is the number of aborted cuts after which a requested checkpoint fails.
-const maxTaskAttemptCount = 8
+const (
+	// maxTaskAttemptCount is the number of aborted cuts after which a requested checkpoint fails.
+	maxTaskAttemptCount = 8
+	// maxPresaveStepCount bounds the delay of a cut by ranks that keep moving.
+	maxPresaveStepCount = 3
+)
 
 // cutPhase is what a cut, or its save, waits for. The phases are in their order.
 type cutPhase int
@@ -87,6 +91,30 @@ type cut struct {
 type presave struct {
 	startTime   time.Time
 	storedBytes uint64
+	// rankHosts is the placement at the latest of stepCount Presave steps.
+	rankHosts []string
+	stepCount int
+}
+
+// listPresavingHosts returns the hosts that lack staging memory and have a rank that no Presave step has found there.
+func (t *cut) listPresavingHosts(c *Coordinator) (hosts []string) {
+	if t.prestagingPlan != nil || t.presave != nil && t.presave.stepCount >= maxPresaveStepCount {
+		return nil
+	}
+	isPending := map[string]bool{}
+	for index, placement := range c.job.Ranks {
+		if t.presave == nil || t.presave.rankHosts[index] != placement.Host {
+			isPending[placement.Host] = true
+		}
+	}
+	return slices.DeleteFunc(c.listHosts(), func(host string) bool { return !isPending[host] || !c.hosts[host].mayOverflowStaging })
+}
+
+func (p *presave) recordStep(placements []*gangpb.RankPlacement) {
+	p.rankHosts, p.stepCount = nil, p.stepCount+1
+	for _, placement := range placements {
+		p.rankHosts = append(p.rankHosts, placement.Host)
+	}
 }
 
 func (c *Coordinator) startCut() {
@@ -106,7 +134,7 @@ func (c *Coordinator) startDirectoryCut() { c.beginCut(&cut{omitsRanks: true}) }
 
 func (c *Coordinator) beginCut(t *cut) {
 	c.beginOperation(t)
-	c.cut = t
+	c.cut, c.schedule.peakBytes = t, nil
 	t.advance(c)
 }
 
@@ -152,7 +180,7 @@ func (t *cut) handleLeaderReply(c *Coordinator, reply Reply) {
 }
 
 func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
-	presavingHosts := slices.DeleteFunc(c.listHosts(), func(host string) bool { return !c.hosts[host].mayOverflowStaging })
+	presavingHosts := t.listPresavingHosts(c)
 	prestagingHosts := slices.DeleteFunc(c.listHosts(), func(host string) bool { return !c.hosts[host].needsPrestaging })
 	ranksRunOn := !t.omitsRanks && !t.keepsRanksFrozen() && !c.isHeld()
 	switch delay := plan.Delay.AsDuration(); {
@@ -161,8 +189,9 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 		t.phase = cutDeferred
 	case t.canWait && delay > 0:
 		t.phase, t.planTime = cutDeferred, c.now.Add(delay)
-	case len(presavingHosts) > 0 && t.presave == nil && ranksRunOn:
-		t.phase, t.presave = cutPresaving, &presave{startTime: c.now}
+	case len(presavingHosts) > 0 && ranksRunOn:
+		t.phase, t.presave = cutPresaving, cmp.Or(t.presave, &presave{startTime: c.now})
+		t.presave.recordStep(c.job.Ranks)
 		c.requireHosts(&t.operation, presavingHosts...)
 		step := &workerpb.Presave{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout())}
 		c.runSaveStep(t, presavingHosts, plan, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: step}})
@@ -175,6 +204,7 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 		started := c.newCutEvent(gangpb.EventCheckpointStarted, "", "started")
 		if t.presave != nil && t.presave.storedBytes > 0 {
 			started.Numbers["presaved_bytes"] = float64(t.presave.storedBytes)
+			started.Numbers["presave_seconds"] = c.now.Sub(t.presave.startTime).Seconds()
 		}
 		if t.prestagingPlan != nil {
 			started.Numbers["prestaging_seconds"] = c.now.Sub(t.prestagingTime).Seconds()

@@ -36,6 +36,7 @@ import (
 //	answer stored=MIB                         what a save has added to the store
 //	advance DURATION large=(a)                these hosts report ranks that need prestaging
 //	advance DURATION overflowing=(a)          these hosts report too little staging memory
+//	advance DURATION growing=(a)              the ranks on these hosts fill 1 GB of memory a second
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION transferring=(a) slow=(b) the save of a slow host advances at a tenth of the rate
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
@@ -193,6 +194,9 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 				report.IsOutputHeld = data.HasArg("held-output")
 				if data.HasArg("waiting") {
 					report.Samples = s.listWaitSamples(host, getArgument[[]string](t, data, "waiting"), getArgument[[]string](t, data, "finished"))
+				}
+				if slices.Contains(getArgument[[]string](t, data, "growing"), host) {
+					report.Samples = []*stragglerpb.RankSample{{Rank: uint32(slices.Index(s.hosts, host)), MemoryBytes: uint64(s.now.UnixNano())}}
 				}
 				if len(link) > 0 && link[0] == host {
 					report.UnreachableHosts = link[1:]

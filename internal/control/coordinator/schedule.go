@@ -34,6 +34,8 @@ type cutSchedule struct {
 	savedTime time.Time
 	// dueTime is the start of the next periodic cut.
 	dueTime time.Time
+	// peakBytes is the memory of each rank at its latest growth. It is nil once the job's first cut has begun.
+	peakBytes map[uint32]uint64
 	// retryTime is the end of the back-off after an aborted cut.
 	retryTime  time.Time
 	abortCount int

@@ -29,7 +29,7 @@ type costModel struct {
 	// changingBytes is what one VM rewrites between checkpoints. Pre-copy cannot get ahead of it.
 	changingBytes float64
 	imageBytes    float64 // of the average VM; 0 before the first checkpoint
-	// residentBytes is a moving average of the memory that a VM uses. It stands in for imageBytes.
+	// residentBytes is a moving average of the memory that a VM uses. It exceeds imageBytes if the VM has grown since the checkpoint.
 	residentBytes float64
 	// measuredCost is the blackout for each VM that a pre-copy has predicted or a move has had since the last
 	// checkpoint, or 0. measuredDirectCost is the same for a direct move.
@@ -86,7 +86,7 @@ func (c *costModel) predictDirectMigration(vmCount int) time.Duration {
 	if c.measuredDirectCost > 0 {
 		return time.Duration(vmCount) * c.measuredDirectCost
 	}
-	return max(c.predictMigration(vmCount), c.predictBlackout(float64(vmCount)*cmp.Or(c.imageBytes, c.residentBytes)))
+	return max(c.predictMigration(vmCount), c.predictBlackout(float64(vmCount)*max(c.imageBytes, c.residentBytes)))
 }
 
 func (c *costModel) predictBlackout(byteCount float64) time.Duration {

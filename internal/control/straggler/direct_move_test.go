@@ -153,6 +153,34 @@ func TestBlackoutDoesNotEndAnEpisode(t *testing.T) {
 	}
 }
 
+func TestLateSamplesDoNotEndTheEpisodeOfADirectMove(t *testing.T) {
+	for coreNoise, isNeeded := range map[float32]bool{0.75: true, 0: false} {
+		s := newSimulation(1, 4, 1, true)
+		s.isMoveSlow, s.ranks[1].sample.CoreNoise = true, coreNoise
+		s.disturbHost("host-1", onset, disturbance{cpu: 3})
+		s.run(2 * onset)
+		for range 3 * time.Second / sampleInterval {
+			s.now += sampleInterval
+			s.decide()
+		}
+		if actual := s.mitigator.IsMoveNeeded(s.actions[0].Action); actual != isNeeded {
+			t.Errorf("after a last sample with CoreNoise %g, IsMoveNeeded is %t, expected %t", coreNoise, actual, isNeeded)
+		}
+	}
+}
+
+func TestDirectMoveOfRanksThatHaveGrownIsPricedByResidentMemory(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.recordImages(1e9)
+	for _, rank := range s.ranks {
+		rank.sample.MemoryBytes = 3e9
+	}
+	s.disturbHost("host-1", onset, disturbance{cpu: 3})
+	if s.run(2 * onset); len(s.actions) != 1 || s.actions[0].PredictedCost.Round(fixedMigrationCost) != 3*time.Second+fixedMigrationCost {
+		t.Errorf("actions are %v, expected one with a transfer of 3 s", s.actions)
+	}
+}
+
 func TestDirectMoveBeforeTheFirstCheckpointIsPricedByResidentMemory(t *testing.T) {
 	s := newSimulation(1, 4, 1, true)
 	for _, rank := range s.ranks {

@@ -122,7 +122,7 @@ func (m *Mitigator) updateEpisodes(now time.Time, interval time.Duration, findin
 			if now.Sub(host.noiseTime) > hostRetention && !m.isMovingFrom(host) {
 				delete(m.hosts, name)
 			}
-		case len(byHost[name]) > 0, m.move != nil && m.move.isInBlackout: // Frozen ranks show no noise.
+		case len(byHost[name]) > 0, m.move != nil && m.move.isInBlackout, m.isLeavingNoisyCore(host): // Frozen ranks show no noise.
 			host.episode.lossTime = now
 		case host.attempt == nil && now.Sub(host.episode.lossTime) > max(host.episode.getTimeout(), m.detector.GetWindow()):
 			m.endEpisode(now, host)

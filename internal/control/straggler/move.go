@@ -35,6 +35,13 @@ func (m *Mitigator) isMovingFrom(host *hostState) bool {
 	return m.move != nil && m.move.action.Host == host.name && m.move.appliedTime.IsZero()
 }
 
+// isLeavingNoisyCore reports whether a direct move from host is under way, and the newest sample of its worst rank still has the noise.
+// The move takes the little CPU time of the host's agent, whose samples can then be too late for the detector.
+func (m *Mitigator) isLeavingNoisyCore(host *hostState) bool {
+	worst := host.episode.worst
+	return m.isMovingFrom(host) && m.move.action.IsDirect && worst.Cause == detection.CauseCPU && 2*m.detector.GetCoreNoise(worst.Rank) >= worst.LostShare
+}
+
 // ReviewMove returns ErrNoiseEnded or ErrTooCostly if the migration for action should be aborted
 // before it stops the job. Call it after each pre-copy round.
 func (m *Mitigator) ReviewMove(now time.Time, action Action, measured MoveMeasurement) error {

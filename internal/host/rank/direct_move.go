@@ -40,11 +40,13 @@ func (c *collapseControl) suspend() {
 }
 
 // DeferMemory implements worker.DirectMover.
-func (r *Rank) DeferMemory(keepsBase bool) {
+func (r *Rank) DeferMemory(keepsBase bool) (end func()) {
 	r.collapses.suspend()
+	end = r.group.host.Pacer.BeginPreemption()
 	if machine := r.getMachine(); machine != nil {
 		machine.DeferMemory(keepsBase)
 	}
+	return end
 }
 
 // FollowWrites implements worker.WriteFollower.

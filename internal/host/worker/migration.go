@@ -45,7 +45,8 @@ func (j *job) scanMemory(current *operation, step *workerpb.Scan, result *worker
 			return j.wrapRankError(m.index, err)
 		}
 		if mover, ok := m.Rank.(DirectMover); ok && step.IsDirect {
-			mover.DeferMemory(len(images.holderAddresses) > 0) // The source has no CPU time to read its own copy.
+			end := mover.DeferMemory(len(images.holderAddresses) > 0) // The source has no CPU time to read its own copy.
+			current.update(func() { current.cleanups = append(current.cleanups, end) })
 		}
 		current.series[m.index] = &rankSeries{index: m.index, images: images, destinationAddress: step.DestinationAddresses[position]}
 	}
@@ -154,7 +155,11 @@ func (j *job) receiveRank(ctx context.Context, current *operation, image *worker
 		// The first image has the pages of the last checkpoint. The source is usually the host with the least CPU time.
 		ownAddress := step.Job.Addresses[j.config.Name].GetControl()
 		holders = slices.DeleteFunc(slices.Clone(image.BaseAddresses), func(address string) bool { return address == ownAddress })
-		m.images.setHolders(holders...)
+		if len(holders) == 0 && len(image.BaseAddresses) > 0 {
+			m.images.setHolders(sourceAddress) // This host has the second copy, and the source keeps the first.
+		} else {
+			m.images.setHolders(holders...)
+		}
 	}
 	opened, err := j.config.Store.OpenMovingImage(ctx, j.id, image.Image.Reference, sourceAddress, holders)
 	if err != nil {

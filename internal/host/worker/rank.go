@@ -119,8 +119,8 @@ type HaltObserver interface {
 // DirectMover is a Rank that can move without a pre-copy of its memory.
 type DirectMover interface {
 	// DeferMemory follows ForkBase. It makes Precopy leave out all that the overlay of the last snapshot can carry.
-	// With keepsBase, it keeps the pages that the base has.
-	DeferMemory(keepsBase bool)
+	// With keepsBase, it keeps the pages that the base has. The host's saves leave their CPU time to the move until the call of end.
+	DeferMemory(keepsBase bool) (end func())
 }
 
 // WriteFollower is a PartialSnapshot from Precopy whose overlay is a sparse.Feed.

@@ -62,7 +62,9 @@ type Pacer struct {
 	// windowTime is when a chunk last had to wait for its path's window.
 	windowTime    time.Time
 	preemptionEnd time.Time
-	phase         phase
+	// preemptionCount is the number of calls of BeginPreemption that have not ended.
+	preemptionCount int
+	phase           phase
 }
 
 // NewPacer returns a Pacer, which the caller must close.
@@ -100,6 +102,23 @@ func (p *Pacer) RecordUrgentFrame(length int) {
 		defer p.mu.Unlock()
 		p.preemptionEnd = time.Now().Add(preemptionTime)
 	}
+}
+
+// BeginPreemption makes other transfers from and to this host yield as they do to an urgent one, until the call of end.
+func (p *Pacer) BeginPreemption() (end func()) {
+	addCount := func(change int) {
+		if p != nil {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.preemptionCount += change
+		}
+	}
+	addCount(+1)
+	return func() { addCount(-1) }
+}
+
+func (p *Pacer) isPreemptedLocked(now time.Time) bool {
+	return p.preemptionCount > 0 || now.Before(p.preemptionEnd)
 }
 
 func (p *Pacer) removeLocked(f *Frame) {
@@ -220,7 +239,7 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 		windowBytes := f.path.computeWindowBytes(rate/float64(max(p.probedPathCount, 1)), p.keepsToPhasesLocked(now, f))
 		if f.transfer.GetClass() == Urgent {
 			windowBytes = f.path.computeUrgentWindowBytes(now)
-		} else if now.Before(p.preemptionEnd) {
+		} else if p.isPreemptedLocked(now) {
 			windowBytes = fullWindowBytes
 		} else if rate > p.getControllerLocked().rate || f.transfer.computeFloorRate(now) > 0 {
 			windowBytes = fullWindowBytes / max(p.probedPathCount, 1)
@@ -239,7 +258,7 @@ func (p *Pacer) mustYieldLocked(now time.Time, f *Frame) bool {
 	switch {
 	case f.transfer.GetClass() == Urgent, f.isOverdue(now):
 		return false
-	case now.Before(p.preemptionEnd) || now.Before(f.path.preemptionEnd):
+	case p.isPreemptedLocked(now) || now.Before(f.path.preemptionEnd):
 		return true
 	}
 	return p.phase.isCommunicating && p.keepsToPhasesLocked(now, f) || p.phase.isBurst && p.avoidsBurstsLocked(now, f)

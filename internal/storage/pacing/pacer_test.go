@@ -149,6 +149,22 @@ func TestUrgentFramesOfEitherHostPreemptASave(t *testing.T) {
 	})
 }
 
+func TestPreemptionOfEitherHostLastsUntilItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := newTestLink(t, linkRate)
+		sender := link.addSender(0)
+		save := link.startTransfer(sender, Demand{Class: Save}, 0)
+		for _, host := range []*Pacer{sender, link.receiver} {
+			time.Sleep(2 * time.Second)
+			endFirst, endSecond := host.BeginPreemption(), host.BeginPreemption()
+			endFirst()
+			checkRate(t, "the pre-empted save", measureRates(sleepFor(4*time.Second), save)[0], 0.2*mebibyte, 3*mebibyte)
+			endSecond()
+			checkRate(t, "the save afterwards", measureRates(sleepFor(4*time.Second), save)[0], 0.7*linkRate, 1.01*linkRate)
+		}
+	})
+}
+
 func TestUrgentTransferFillsTheLinkWithABoundedQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := newTestLink(t, linkRate)

@@ -145,7 +145,7 @@ func (p *Pacer) applyProbe(target *path, now time.Time, during activity, result 
 		target.preemptionEnd = now.Add(preemptionTime + result.roundTrip)
 	}
 	// The queue of an urgent transfer, or of an idle path, says nothing about the rate.
-	if result.isPreempted || now.Before(p.preemptionEnd) || now.Sub(target.grantTime) > result.roundTrip+probeInterval {
+	if result.isPreempted || p.isPreemptedLocked(now) || now.Sub(target.grantTime) > result.roundTrip+probeInterval {
 		return
 	}
 	controller := &p.controllers[during]

@@ -121,7 +121,7 @@ func (p *Pacer) answerProbe(conn net.Conn) error {
 		return err
 	}
 	p.mu.Lock()
-	isPreempted := time.Now().Before(p.preemptionEnd)
+	isPreempted := p.isPreemptedLocked(time.Now())
 	p.mu.Unlock()
 	return binary.Write(conn, binary.LittleEndian, probeReply{getHoldTime(), isPreempted})
 }
