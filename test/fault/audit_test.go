@@ -52,19 +52,19 @@ var batchShapes = []Shape{
 }
 
 func listAuditRounds() []auditRound {
-	// Faults with a random victim replace those at a step, which the campaign has.
-	largeKinds := slices.Concat(listLongStepKinds(), selectKinds("^(agent crash|host power loss|second crash.*|holder destroyed.*)$"))
+	largeKinds := slices.Concat(listLongStepKinds(), selectKinds("^(host power loss|second crash.*)$"))
 	// The checkpoints of a script also hold a shell and the servers of its slots.
 	scriptSettings := getDefaultSettings()
 	scriptSettings.maxStoreBytes = 512 << 20
-	waitingSettings := scriptSettings
+	waitingSettings, rackSettings := scriptSettings, scriptSettings
+	rackSettings.hasRacks = true
 	waitingSettings.evictionTimeout = 8 * time.Second
 	return []auditRound{
 		{"changing memory", largeSettings, []Shape{
-			{RankCount: 2, Seed: 31, StepCount: 720, StepDuration: 50 * time.Millisecond, Interval: 20 * time.Second, MemoryMiB: 1280, ChangingPercent: 90},
+			{RankCount: 2, Seed: 31, StepCount: 480, StepDuration: 50 * time.Millisecond, Interval: 20 * time.Second, MemoryMiB: 1280, ChangingPercent: 90},
 		}, largeKinds, 30 * time.Second},
 		{"stable memory", largeSettings, []Shape{
-			{RankCount: 2, Seed: 32, StepCount: 720, StepDuration: 50 * time.Millisecond, Interval: 20 * time.Second, MemoryMiB: 2048, ChangingPercent: 25},
+			{RankCount: 2, Seed: 32, StepCount: 480, StepDuration: 50 * time.Millisecond, Interval: 20 * time.Second, MemoryMiB: 2048, ChangingPercent: 25},
 		}, largeKinds, 30 * time.Second},
 		{"wide", wideSettings, []Shape{
 			{RankCount: 102, Seed: 33, StepCount: 220, StepDuration: 100 * time.Millisecond, Interval: 20 * time.Second},
@@ -72,6 +72,7 @@ func listAuditRounds() []auditRound {
 		{"scripts", scriptSettings, scriptShapes, faultKinds, 0},
 		{"scripts with outages", waitingSettings, scriptShapes, slices.Concat(selectKinds(recoveryKindPattern), briefOutageKinds), 0},
 		{"batch", scriptSettings, batchShapes, faultKinds, 0},
+		{"maintenance", rackSettings, maintenanceShapes, slices.Concat(maintenanceKinds, selectKinds("^(agent crash|host power loss|leader .*)$")), 0},
 		{"campaign", getDefaultSettings(), CampaignShapes, faultKinds, 0},
 	}
 }
@@ -115,10 +116,11 @@ func TestAudit(t *testing.T) {
 func (c *cluster) runAuditRound(seed uint64) *Report {
 	stop := c.startLoad(c.shapes, rand.New(rand.NewPCG(seed, 1)))
 	for index, deadline := 0, time.Now().Add(*auditFlag); time.Now().Before(deadline); index++ {
-		c.injectPlannedFault(int(seed)*auditPositionCount + index)
-		if index%2 == 1 {
-			c.requireOperation(roundOperations[index/2%len(roundOperations)])
+		// Faults follow each other faster than a large job commits, so it would otherwise always restart from its input.
+		if _, job := c.pickRunningJob(); index%3 == 0 || job.Checkpoint.GetId() == 0 {
+			c.requireOperation(OperationCheckpoint)
 		}
+		c.injectPlannedFault(int(seed)*auditPositionCount + index)
 	}
 	return stop()
 }

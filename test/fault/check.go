@@ -23,6 +23,7 @@ const (
 	PromiseOutput      Promise = "output"
 	PromiseIsolation   Promise = "isolation"
 	PromisePublication Promise = "publication"
+	PromiseConstraint  Promise = "constraint"
 	PromiseRecovery    Promise = "recovery"
 	// PromiseCoverage is the test's own: a history that lacks a planned fault or operation shows nothing about it.
 	PromiseCoverage Promise = "coverage"
@@ -71,6 +72,7 @@ func Check(records []Record) *Report {
 	}
 	for _, number := range slices.Sorted(maps.Keys(c.jobs)) {
 		job := c.jobs[number]
+		c.checkConstraint(job)
 		rollbacks := c.extractRollbacks(job)
 		c.checkOutput(job)
 		c.checkHolders(job)
@@ -164,6 +166,20 @@ func (c *checker) checkOutput(job *jobHistory) {
 				c.addViolation(PromiseOutput, "job %d: %s is %q, expected %q", job.number, name, actual, expected)
 			}
 		}
+	}
+}
+
+// checkConstraint requires that neither a client nor an observer saw the job on a host outside its constraint.
+func (c *checker) checkConstraint(job *jobHistory) {
+	var hosts []string
+	for _, record := range job.statuses {
+		hosts = append(hosts, record.Status.Hosts...)
+	}
+	for _, record := range job.steps {
+		hosts = append(hosts, record.Step.Host)
+	}
+	if index := slices.IndexFunc(hosts, func(host string) bool { return !slices.Contains(job.shape.Hosts, host) }); index >= 0 && len(job.shape.Hosts) > 0 {
+		c.addViolation(PromiseConstraint, "job %d was on %s, expected only %v", job.number, hosts[index], job.shape.Hosts)
 	}
 }
 

@@ -42,6 +42,16 @@ func (s *script) see(source, announced, actual string) *script {
 	return s.add(Record{Product: &Product{Job: 1, Phase: 1, Source: source, Announced: announced, Actual: actual}})
 }
 
+// drain is a lossless fault of 10 s.
+func (s *script) drain(host string) *script {
+	return s.add(Record{Fault: &Fault{Hosts: []string{host}, IsLossless: true, EndTime: s.getTime() + 10*time.Second}})
+}
+
+func (s *script) constrain(hosts ...string) *script {
+	s.records[0].Submit.Shape.Hosts = hosts
+	return s
+}
+
 // update changes the newest record.
 func (s *script) update(change func(Record)) *script {
 	change(s.records[len(s.records)-1])
@@ -253,6 +263,10 @@ func TestCheck(t *testing.T) {
 		"replayed product":                 {newScript().run("a", 0, 1).see(SourceMessage, "x", "x").see(SourceEnd, "y", "y").exit("result"), []Promise{PromisePublication}},
 		"missing product":                  {newScript().run("a", 0, 1).see(SourceMessage, "", "").see(SourceEnd, "", "").exit("result"), []Promise{PromisePublication}},
 		"missing message":                  {newScript().run("a", 0, 1).see(SourceEnd, "x", "x").exit("result"), []Promise{PromisePublication}},
+		"lossless restart":                 {newScript().run("a", 0, 5).drain("a").place(2, "b").run("b", 5, 10).exit("result"), nil},
+		"rollback in a drain":              {newScript().run("a", 0, 5).drain("a").place(2, "b").run("b", 3, 10).exit("result"), []Promise{PromiseLostWork}},
+		"hosts of the constraint":          {newScript().constrain("a", "b").run("a", 0, 5).run("b", 5, 10).exit("result"), nil},
+		"step outside the constraint":      {newScript().constrain("a").run("a", 0, 5).run("b", 5, 10).exit("result"), []Promise{PromiseConstraint}},
 		"large store":                      {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
 	} {
 		t.Run(name, func(t *testing.T) {

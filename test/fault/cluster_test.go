@@ -44,6 +44,8 @@ type settings struct {
 	// maxStoreBytes is that of Usage.
 	diskBytes, maxStoreBytes int64
 	evictionTimeout          time.Duration
+	// hasRacks gives each host a rack, and its name as a label.
+	hasRacks bool
 }
 
 func getDefaultSettings() settings {
@@ -192,6 +194,9 @@ func (c *cluster) createNodes(subnet string) {
 		n.arguments = []string{
 			"agent", "--managers", strings.Join(addresses, ","), "--advertise-host", n.address, "--cpus", hostCPUs.String(), "--shared-cpus",
 			"--reserved-cpus", strconv.Itoa(c.slotCount), "--reserved-memory", c.reservedMemory, "--staging-memory", c.stagingMemories[index%len(c.stagingMemories)],
+		}
+		if c.hasRacks {
+			n.arguments = append(n.arguments, "--rack", formatRack(index), "--labels", n.name)
 		}
 		c.hosts = append(c.hosts, n)
 	}

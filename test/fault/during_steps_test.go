@@ -68,7 +68,7 @@ var disturbances = []disturbance{
 // listLongStepKinds returns a kind for each long step, whose faults have a random disturbance and victim.
 func listLongStepKinds() (kinds []faultKind) {
 	for _, step := range longSteps {
-		kinds = append(kinds, faultKind{"during a " + step.name, 1, false, func(i *injection) { i.disturbDuringStep(step) }})
+		kinds = append(kinds, faultKind{"during a " + step.name, 2, false, func(i *injection) { i.disturbDuringStep(step) }})
 	}
 	return kinds
 }

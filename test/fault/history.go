@@ -127,6 +127,8 @@ type Fault struct {
 	MinWait time.Duration `json:"min_wait,omitempty"`
 	// DestroysCopies marks a fault that removes or damages what Hosts have synced.
 	DestroysCopies bool `json:"destroys_copies,omitempty"`
+	// IsLossless marks a planned operation, which may restart jobs but must undo no step.
+	IsLossless bool `json:"is_lossless,omitempty"`
 	// IsLatent marks damage to stored blocks, which stays until something reads them.
 	IsLatent bool `json:"is_latent,omitempty"`
 	// IsMissed marks an attempt that did not reach the step of its fault. Hosts has those that it disturbed on the way.

@@ -96,6 +96,12 @@ func (c *checker) checkLostWork(job *jobHistory, rollbacks []rollback) {
 			c.addViolation(PromiseLostWork, "job %d rank %d went from step %d back to step %d at %v and lost %v of running time, expected at most %v",
 				job.number, r.rank, r.reachedStep, r.resumedStep, r.time, lostTime, job.shape.Interval)
 		}
+		for _, fault := range c.faults {
+			if fault.Fault.IsLossless && fault.Time <= r.time && r.time <= fault.Fault.EndTime {
+				c.addViolation(PromiseLostWork, "job %d rank %d went from step %d back to step %d at %v, in a %q that must lose no work",
+					job.number, r.rank, r.reachedStep, r.resumedStep, r.time, fault.Fault.Kind)
+			}
+		}
 		c.MaxLostIntervals = max(c.MaxLostIntervals, max(r.lostTime, nominalTime).Seconds()/job.shape.Interval.Seconds())
 		if r.rank == 0 {
 			c.RollbackCount++

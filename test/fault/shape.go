@@ -63,6 +63,9 @@ type Shape struct {
 	MemoryMiB       int    `json:"memory_mib,omitempty"`
 	ChangingPercent int    `json:"changing_percent,omitempty"`
 	Launch          Launch `json:"launch,omitempty"`
+	Priority        int    `json:"priority,omitempty"`
+	// Hosts is the job's constraint, unless it is empty. Each host has its name as a label.
+	Hosts []string `json:"hosts,omitempty"`
 	// GateDirectory, unless it is empty, has the files that let the job pass each tenth step.
 	GateDirectory string `json:"gate_directory,omitempty"`
 	// Expected is the output under mpirun.
@@ -122,15 +125,21 @@ func (s Shape) formatProgram(stepperPath string, jobNumber int) []string {
 
 // formatSubmission returns the arguments of gang that precede the program.
 func (s Shape) formatSubmission(name string, holdsOutput bool) []string {
-	memoryMiB := 128 + s.MemoryMiB
+	command, memoryMiB := string(cmp.Or(s.Launch, "run")), 128+s.MemoryMiB
+	if s.Priority != 0 {
+		command += fmt.Sprintf(" --priority %d", s.Priority)
+	}
+	if len(s.Hosts) > 0 {
+		command += " --constraint " + strings.Join(s.Hosts, "|")
+	}
 	switch s.Launch {
 	case LaunchBatch:
-		return strings.Fields(fmt.Sprintf("%s --name %s --memory %dMiB --", s.Launch, name, memoryMiB))
+		return strings.Fields(fmt.Sprintf("%s --name %s --memory %dMiB --", command, name, memoryMiB))
 	case LaunchSbatch:
-		return strings.Fields(fmt.Sprintf("%s --job-name %s --ntasks %d --mem-per-cpu %dM --checkpoint-interval %v", s.Launch, name, s.RankCount, memoryMiB, s.Interval))
+		return strings.Fields(fmt.Sprintf("%s --job-name %s --ntasks %d --mem-per-cpu %dM --checkpoint-interval %v", command, name, s.RankCount, memoryMiB, s.Interval))
 	default:
 		words := strings.Fields(fmt.Sprintf("%s --name %s -n %d --memory-per-rank %dMiB --ranks-per-vm %d --checkpoint-interval %v --mitigation %s --saved-output=%t",
-			cmp.Or(s.Launch, "run"), name, s.RankCount, memoryMiB, max(s.RanksPerVM, 1), s.Interval, s.getMitigation(), holdsOutput))
+			command, name, s.RankCount, memoryMiB, max(s.RanksPerVM, 1), s.Interval, s.getMitigation(), holdsOutput))
 		if s.GateDirectory != "" {
 			words = append(words, "--mount", s.GateDirectory)
 		}

@@ -19,6 +19,7 @@
 #include <fcntl.h>
 #include <inttypes.h>
 #include <mpi.h>
+#include <sched.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -43,7 +44,7 @@ enum {
 static uint64_t memory[PAGE_COUNT * PAGE_WORDS];
 static uint64_t outgoing[MAX_PEERS][LARGE_MESSAGE_WORDS], incoming[LARGE_MESSAGE_WORDS];
 static uint64_t seed, digest;
-static int rank, rank_count = 1, step, first_step, peers[MAX_PEERS], peer_count;
+static int rank, rank_count = 1, step, first_step, peers[MAX_PEERS], peer_count, is_wide_reference;
 
 static void require(int condition, const char *description) {
   if (!condition) {
@@ -86,11 +87,38 @@ static void send_messages(MPI_Request *requests) {
   }
 }
 
+// MPICH polls without yielding, so the reference run of a gang with many ranks for each CPU would take minutes.
+static void wait_by_yielding(MPI_Request *request, MPI_Status *status) {
+  for (int is_complete; MPI_Test(request, &is_complete, status), !is_complete;) sched_yield();
+}
+
+static void receive_message(int peer, MPI_Status *status) {
+  MPI_Request request;
+  if (!is_wide_reference) {
+    MPI_Recv(incoming, LARGE_MESSAGE_WORDS, MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, status);
+    return;
+  }
+  MPI_Irecv(incoming, LARGE_MESSAGE_WORDS, MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, &request);
+  wait_by_yielding(&request, status);
+}
+
+static uint64_t combine_digests(void) {
+  uint64_t combined;
+  MPI_Request request;
+  if (!is_wide_reference) {
+    MPI_Allreduce(&digest, &combined, 1, MPI_UINT64_T, MPI_BXOR, MPI_COMM_WORLD);
+    return combined;
+  }
+  MPI_Iallreduce(&digest, &combined, 1, MPI_UINT64_T, MPI_BXOR, MPI_COMM_WORLD, &request);
+  wait_by_yielding(&request, MPI_STATUS_IGNORE);
+  return combined;
+}
+
 static void receive_messages(void) {
   for (int peer_index = 0; peer_index < peer_count; peer_index++) {
     MPI_Status status;
     int peer = peers[peer_index], word_count;
-    MPI_Recv(incoming, LARGE_MESSAGE_WORDS, MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, &status);
+    receive_message(peer, &status);
     MPI_Get_count(&status, MPI_UINT64_T, &word_count);
     require(word_count == get_message_words(peer, rank), "check of the message length");
     uint64_t key = get_message_key(peer, rank);
@@ -212,6 +240,7 @@ int main(int argc, char **argv) {
   require(argc >= 5 && rank_count <= MAX_RANKS, "check of the arguments");
   int job_number = atoi(argv[1]), step_count = atoi(argv[3]), step_milliseconds = atoi(argv[4]);
   int file_interval = rank_count <= MAX_PEERS ? 4 : 200, print_interval = rank_count <= MAX_PEERS ? 1 : 50;
+  is_wide_reference = rank_count > MAX_PEERS && step_milliseconds == 0;
   if (!is_serial) select_peers();
   seed = strtoull(argv[2], NULL, 10);
   digest = mix(seed, rank);
@@ -234,6 +263,7 @@ int main(int argc, char **argv) {
     if (gate_directory != NULL && step % GATE_INTERVAL == 0) wait_for_gate(gate_directory);
     (is_computing ? compute_milliseconds : sleep_milliseconds)(step_milliseconds);
     receive_messages();
+    for (int index = 0; is_wide_reference && index < peer_count; index++) wait_by_yielding(&requests[index], &statuses[index]);
     if (!is_serial) MPI_Waitall(peer_count, requests, statuses);
     update_memory();
     if (mebibytes > 0) update_large_memory();
@@ -242,9 +272,7 @@ int main(int argc, char **argv) {
     // The Allreduce of each step separates the writes from the reads.
     if (has_large_files && step % LARGE_FILE_INTERVAL == 0) write_large_files(record_descriptor);
     if (has_large_files && step % LARGE_FILE_INTERVAL == 2 && step > LARGE_FILE_INTERVAL) read_large_files(record_descriptor);
-    uint64_t combined = digest;
-    if (!is_serial) MPI_Allreduce(&digest, &combined, 1, MPI_UINT64_T, MPI_BXOR, MPI_COMM_WORLD);
-    digest = mix(digest, combined);
+    digest = mix(digest, is_serial ? digest : combine_digests());
     if (step % print_interval == 0) printf("%d step %d %016" PRIx64 "\n", rank, step, digest);
     publish_step(job_number);
   }

@@ -1,0 +1,128 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const rackCount = 3
+
+// maintenanceShapes fill all but one slot, so that most drains evict a job.
+var maintenanceShapes = []Shape{
+	{RankCount: 3, Seed: 1, StepCount: 500, StepDuration: 25 * time.Millisecond, Interval: 10 * time.Second, Hosts: []string{"host-0", "host-1", "host-2", "host-3"}},
+	{RankCount: 4, Seed: 12, StepCount: 250, StepDuration: 40 * time.Millisecond, Interval: 3 * time.Second, HasLargeFiles: true},
+	{RankCount: 2, Seed: 42, StepCount: 240, StepDuration: 25 * time.Millisecond, Interval: 20 * time.Second, Launch: LaunchSbatch},
+	{RankCount: 1, Seed: 51, StepCount: 500, StepDuration: 25 * time.Millisecond, Interval: time.Hour, Launch: LaunchBatch, HasLargeFiles: true, Hosts: []string{"host-1", "host-2", "host-4"}},
+}
+
+var urgentShape = Shape{RankCount: 6, Seed: 61, StepCount: 60, StepDuration: 25 * time.Millisecond, Interval: 2 * time.Second, Priority: 1}
+
+var maintenanceKinds = []faultKind{
+	{"rack drain, then empty disks", 2, false, (*injection).drainAndWipeRack},
+	{"rack drain with a crash", 2, false, (*injection).crashDuringDrain},
+	{"agent stop", 2, false, (*injection).stopAgent},
+	{"suspension", 1, false, (*injection).suspendJob},
+	{"preemption", 1, false, (*injection).preemptJobs},
+}
+
+func formatRack(hostIndex int) string { return fmt.Sprintf("rack-%d", hostIndex%rackCount) }
+
+// runGang runs a command of the administrator.
+func (c *cluster) runGang(arguments ...string) error {
+	ctx, cancel := context.WithTimeout(c.ctx, waitTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, c.gangPath, arguments...)
+	command.Env = append(command.Environ(), "GANG_CONFIG="+c.workload.Client.GetConfigPath())
+	output, err := command.CombinedOutput()
+	c.logs.appendLine("test", fmt.Sprintf("%v: gang %s returned %v and %q", c.history.GetTime(), strings.Join(arguments, " "), err, output))
+	if err != nil {
+		return fmt.Errorf("gang %s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return nil
+}
+
+// runLossless runs an operation that may restart the jobs on hosts, but must lose no work. In half of the cases the leader crashes in it.
+func (i *injection) runLossless(hosts []*node, operation func()) {
+	i.allowRestartsOn(hosts...)
+	i.record.Fault.IsLossless = true
+	crashed := make(chan struct{})
+	if i.random.IntN(2) == 0 {
+		i.record.Fault.Detail = "with a crash of the leader"
+		time.AfterFunc(time.Duration(i.random.Int64N(int64(2*time.Second))), func() {
+			i.getLeader().kill()
+			close(crashed)
+		})
+	} else {
+		close(crashed)
+	}
+	operation()
+	<-crashed
+	i.waitForRecovery()
+}
+
+func (i *injection) pickRack() (name string, hosts []*node) {
+	name = formatRack(i.random.IntN(rackCount))
+	return name, slices.DeleteFunc(slices.Clone(i.hosts), func(n *node) bool { return formatRack(slices.Index(i.hosts, n)) != name })
+}
+
+// drainAndWipeRack is not marked as a fault that destroys copies, because no checkpoint may need those of a drained host.
+func (i *injection) drainAndWipeRack() {
+	rack, hosts := i.pickRack()
+	i.runLossless(hosts, func() {
+		requireSuccess(i.t, i.runGang("drain", "--rack", rack, "--evict-after", "2s"))
+		for _, host := range hosts {
+			i.replaceDisk(host)
+		}
+		i.record.Fault.DestroysCopies = false
+		i.startStoppedNodes()
+		requireSuccess(i.t, i.runGang("undrain", "--rack", rack))
+	})
+}
+
+// crashDuringDrain crashes any host, and restarts it, because the drain may need its copies.
+func (i *injection) crashDuringDrain() {
+	rack, hosts := i.pickRack()
+	i.allowRestartsOn(hosts...)
+	results := make(chan error, 1)
+	i.tasks.Go(func() { results <- i.runGang("drain", "--rack", rack, "--evict-after", "2s") })
+	i.sleepUpTo(2 * time.Second)
+	i.pickVictim().kill()
+	i.sleepUpTo(2 * time.Second)
+	i.startStoppedNodes()
+	requireSuccess(i.t, <-results)
+	requireSuccess(i.t, i.runGang("undrain", "--rack", rack))
+}
+
+func (i *injection) stopAgent() {
+	victim := i.pickNode(i.hosts)
+	i.runLossless([]*node{victim}, func() {
+		victim.sendSignal(syscall.SIGTERM)
+		requireSuccess(i.t, victim.waitForExit())
+	})
+}
+
+func (i *injection) suspendJob() {
+	_, job := i.pickRunningJob()
+	i.runLossless(i.hosts, func() {
+		// The job may end first. A suspension that the command did not confirm is resumed all the same.
+		i.record.Fault.IsMissed = i.runGang("suspend", job.Id) != nil
+		if err := i.runGang("resume", job.Id); !i.record.Fault.IsMissed {
+			requireSuccess(i.t, err)
+		}
+	})
+}
+
+func (i *injection) preemptJobs() {
+	_, shapes := prepareShapes(i.t, []Shape{urgentShape})
+	i.runLossless(i.hosts, func() {
+		ctx, cancel := context.WithTimeout(i.ctx, waitTimeout)
+		defer cancel()
+		_, err := i.workload.RunJob(ctx, shapes[0])
+		requireSuccess(i.t, err)
+	})
+}
