@@ -56,7 +56,8 @@ func listAuditRounds() []auditRound {
 	// The checkpoints of a script also hold a shell and the servers of its slots.
 	scriptSettings := getDefaultSettings()
 	scriptSettings.maxStoreBytes = 512 << 20
-	waitingSettings, rackSettings := scriptSettings, scriptSettings
+	waitingSettings, rackSettings, limitSettings := scriptSettings, scriptSettings, scriptSettings
+	limitSettings.limit = Resources{Reserved: 6, Batch: 2}
 	rackSettings.hasRacks = true
 	waitingSettings.evictionTimeout = 8 * time.Second
 	return []auditRound{
@@ -72,7 +73,8 @@ func listAuditRounds() []auditRound {
 		{"scripts", scriptSettings, scriptShapes, faultKinds, 0},
 		{"scripts with outages", waitingSettings, scriptShapes, slices.Concat(selectKinds(recoveryKindPattern), briefOutageKinds), 0},
 		{"batch", scriptSettings, batchShapes, faultKinds, 0},
-		{"maintenance", rackSettings, maintenanceShapes, slices.Concat(maintenanceKinds, selectKinds("^(agent crash|host power loss|leader .*)$")), 0},
+		{"maintenance", rackSettings, maintenanceShapes, selectKinds("^(agent crash|host power loss|leader .*|rack .*|agent stop|suspension|preemption)$"), 0},
+		{"limits", limitSettings, slices.Concat(CampaignShapes[1:], batchShapes), selectKinds("leader|manager |quorum|power loss|^agent crash$|suspension|preemption"), 0},
 		{"campaign", getDefaultSettings(), CampaignShapes, faultKinds, 0},
 	}
 }
@@ -91,7 +93,7 @@ var briefOutageKinds = []faultKind{
 }
 
 func selectKinds(pattern string) []faultKind {
-	return slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !regexp.MustCompile(pattern).MatchString(kind.name) })
+	return slices.DeleteFunc(slices.Concat(faultKinds, maintenanceKinds), func(kind faultKind) bool { return !regexp.MustCompile(pattern).MatchString(kind.name) })
 }
 
 // TestAudit injects faults under large ranks, a wide job, job scripts and batch jobs. Its rounds are limited by

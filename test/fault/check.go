@@ -24,6 +24,7 @@ const (
 	PromiseIsolation   Promise = "isolation"
 	PromisePublication Promise = "publication"
 	PromiseConstraint  Promise = "constraint"
+	PromiseLimits      Promise = "limits"
 	PromiseRecovery    Promise = "recovery"
 	// PromiseCoverage is the test's own: a history that lacks a planned fault or operation shows nothing about it.
 	PromiseCoverage Promise = "coverage"
@@ -58,8 +59,8 @@ type jobHistory struct {
 
 type checker struct {
 	Report
-	faults []Record
-	jobs   map[int]*jobHistory
+	faults, accounts []Record
+	jobs             map[int]*jobHistory
 	// hosts are those that have an observer.
 	hosts []string
 }
@@ -82,6 +83,7 @@ func Check(records []Record) *Report {
 		c.checkStalls(job)
 		c.checkProducts(job)
 	}
+	c.checkAccounts()
 	c.measureFaults()
 	return &c.Report
 }
@@ -125,6 +127,8 @@ func (c *checker) addRecord(record Record) {
 		for _, number := range record.Fault.StalledJobs {
 			c.addViolation(PromiseRecovery, "job %d made no step during the fault %q, from %v to %v", number, record.Fault.Kind, record.Time, record.Fault.EndTime)
 		}
+	case record.Account != nil:
+		c.accounts = append(c.accounts, record)
 	case record.Usage != nil:
 		c.checkUsage(record.Time, record.Usage)
 		if !slices.Contains(c.hosts, record.Usage.Host) {

@@ -52,6 +52,11 @@ func (s *script) constrain(hosts ...string) *script {
 	return s
 }
 
+// charge records an account with a limit of two CPUs.
+func (s *script) charge(heldCPUs, cpuSeconds float64) *script {
+	return s.add(Record{Account: &Account{Held: Resources{Reserved: heldCPUs}, Limit: Resources{Reserved: 2}, Charged: Resources{Reserved: cpuSeconds}, ChargedJobCount: 1}})
+}
+
 // update changes the newest record.
 func (s *script) update(change func(Record)) *script {
 	change(s.records[len(s.records)-1])
@@ -267,6 +272,9 @@ func TestCheck(t *testing.T) {
 		"rollback in a drain":              {newScript().run("a", 0, 5).drain("a").place(2, "b").run("b", 3, 10).exit("result"), []Promise{PromiseLostWork}},
 		"hosts of the constraint":          {newScript().constrain("a", "b").run("a", 0, 5).run("b", 5, 10).exit("result"), nil},
 		"step outside the constraint":      {newScript().constrain("a").run("a", 0, 5).run("b", 5, 10).exit("result"), []Promise{PromiseConstraint}},
+		"usage within a limit":             {newScript().run("a", 0, 1).charge(2, 0).charge(2, 2).exit("result"), nil},
+		"exceeded limit":                   {newScript().run("a", 0, 1).charge(2, 0).charge(3, 2).exit("result"), []Promise{PromiseLimits}},
+		"usage counted twice":              {newScript().run("a", 0, 1).charge(2, 0).charge(2, 4).exit("result"), []Promise{PromiseLimits}},
 		"large store":                      {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -46,6 +46,8 @@ type settings struct {
 	evictionTimeout          time.Duration
 	// hasRacks gives each host a rack, and its name as a label.
 	hasRacks bool
+	// limit applies to the user of all jobs, unless it is zero.
+	limit Resources
 }
 
 func getDefaultSettings() settings {
@@ -145,6 +147,14 @@ func startCustomCluster(t *testing.T, gangPath string, seed uint64, shapes []Sha
 		c.tasks.Go(func() { observer.Run(c.ctx) })
 	}
 	c.waitForRecovery()
+	if c.limit != (Resources{}) {
+		requireSuccess(t, c.runGang("limits", "set", "--default", "--max-reserved-cpus", fmt.Sprint(c.limit.Reserved), "--max-batch-jobs", fmt.Sprint(c.limit.Batch)))
+		c.tasks.Go(func() {
+			for sleepUnlessStopped(c.ctx, nil, accountPeriod) {
+				c.workload.RecordAccount(c.ctx, c.limit)
+			}
+		})
+	}
 	return c
 }
 

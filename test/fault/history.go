@@ -31,6 +31,7 @@ type Record struct {
 	Usage     *Usage        `json:"usage,omitempty"`
 	Fault     *Fault        `json:"fault,omitempty"`
 	Product   *Product      `json:"product,omitempty"`
+	Account   *Account      `json:"account,omitempty"`
 }
 
 // Submit is the start of an attached `gang run`. Jobs are identified by the recorder's own numbers.
