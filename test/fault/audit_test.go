@@ -42,6 +42,7 @@ var scriptShapes = []Shape{
 	{RankCount: 3, Seed: 41, StepCount: 320, StepDuration: 25 * time.Millisecond, Interval: 3 * time.Second, Launch: LaunchSbatch},
 	{RankCount: 2, Seed: 42, StepCount: 240, StepDuration: 25 * time.Millisecond, Interval: 20 * time.Second, Launch: LaunchPublishingScript},
 	{RankCount: 2, Seed: 43, StepCount: 200, StepDuration: 40 * time.Millisecond, Interval: 2 * time.Second, Launch: LaunchScript},
+	{RankCount: 1, Seed: 44, StepCount: 320, StepDuration: 25 * time.Millisecond, Interval: time.Hour, Launch: LaunchBatchScript},
 }
 
 var batchShapes = []Shape{
@@ -52,7 +53,7 @@ var batchShapes = []Shape{
 }
 
 func listAuditRounds() []auditRound {
-	largeKinds := slices.Concat(listLongStepKinds(), selectKinds("^(host power loss|second crash.*)$"))
+	largeKinds := slices.Concat(listLongStepKinds(), selectKinds("^(host power loss|second crash.*|agent stop|suspension)$"), grayFaultKinds[2:])
 	// The checkpoints of a script also hold a shell and the servers of its slots.
 	scriptSettings := getDefaultSettings()
 	scriptSettings.maxStoreBytes = 512 << 20
@@ -70,10 +71,10 @@ func listAuditRounds() []auditRound {
 		{"wide", wideSettings, []Shape{
 			{RankCount: 102, Seed: 33, StepCount: 220, StepDuration: 100 * time.Millisecond, Interval: 20 * time.Second},
 		}, faultKinds, 15 * time.Second},
-		{"scripts", scriptSettings, scriptShapes, faultKinds, 0},
+		{"scripts", scriptSettings, scriptShapes, slices.Concat(faultKinds, selectKinds("cancellation|suspension")), 0},
 		{"scripts with outages", waitingSettings, scriptShapes, slices.Concat(selectKinds(recoveryKindPattern), briefOutageKinds), 0},
 		{"batch", scriptSettings, batchShapes, faultKinds, 0},
-		{"maintenance", rackSettings, maintenanceShapes, selectKinds("^(agent crash|host power loss|leader .*|rack .*|agent stop|suspension|preemption)$"), 0},
+		{"maintenance", rackSettings, maintenanceShapes, selectKinds("^(agent crash|host power loss|leader .*|rack .*|agent stop|suspension|cancellation.*|preemption)$"), 0},
 		{"limits", limitSettings, slices.Concat(CampaignShapes[1:], batchShapes), selectKinds("leader|manager |quorum|power loss|^agent crash$|suspension|preemption"), 0},
 		{"campaign", getDefaultSettings(), CampaignShapes, faultKinds, 0},
 	}
@@ -117,6 +118,10 @@ func TestAudit(t *testing.T) {
 
 func (c *cluster) runAuditRound(seed uint64) *Report {
 	stop := c.startLoad(c.shapes, rand.New(rand.NewPCG(seed, 1)))
+	stopRequeueing := func() {}
+	if slices.ContainsFunc(c.shapes, Shape.isScript) {
+		stopRequeueing = c.startRequeueingJobs()
+	}
 	for index, deadline := 0, time.Now().Add(*auditFlag); time.Now().Before(deadline); index++ {
 		// Faults follow each other faster than a large job commits, so it would otherwise always restart from its input.
 		if _, job := c.pickRunningJob(); index%3 == 0 || job.Checkpoint.GetId() == 0 {
@@ -124,5 +129,6 @@ func (c *cluster) runAuditRound(seed uint64) *Report {
 		}
 		c.injectPlannedFault(int(seed)*auditPositionCount + index)
 	}
+	stopRequeueing()
 	return stop()
 }

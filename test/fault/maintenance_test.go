@@ -3,11 +3,12 @@ package fault
 import (
 	"context"
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
 )
 
 const rackCount = 3
@@ -27,6 +28,8 @@ var maintenanceKinds = []faultKind{
 	{"rack drain with a crash", 2, false, (*injection).crashDuringDrain},
 	{"agent stop", 2, false, (*injection).stopAgent},
 	{"suspension", 1, false, (*injection).suspendJob},
+	{"cancellation", 2, false, (*injection).cancelJob},
+	{"cancellation with a crash", 2, false, (*injection).crashDuringCancellation},
 	{"preemption", 1, false, (*injection).preemptJobs},
 }
 
@@ -36,9 +39,7 @@ func formatRack(hostIndex int) string { return fmt.Sprintf("rack-%d", hostIndex%
 func (c *cluster) runGang(arguments ...string) error {
 	ctx, cancel := context.WithTimeout(c.ctx, waitTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, c.gangPath, arguments...)
-	command.Env = append(command.Environ(), "GANG_CONFIG="+c.workload.Client.GetConfigPath())
-	output, err := command.CombinedOutput()
+	output, err := c.workload.NewCommand(ctx, arguments...).CombinedOutput()
 	c.logs.appendLine("test", fmt.Sprintf("%v: gang %s returned %v and %q", c.history.GetTime(), strings.Join(arguments, " "), err, output))
 	if err != nil {
 		return fmt.Errorf("gang %s: %w: %s", strings.Join(arguments, " "), err, output)
@@ -115,6 +116,34 @@ func (i *injection) suspendJob() {
 			requireSuccess(i.t, err)
 		}
 	})
+}
+
+// cancelJob returns once the workload has resumed the job, or the job has succeeded.
+func (i *injection) cancelJob() {
+	number, job := i.pickRunningJob()
+	i.runLossless(i.hosts, func() { i.cancelAndResume(number, job) })
+	// A batch job takes no checkpoint at its cancellation.
+	i.record.Fault.IsLossless = !job.Spec.IsBatch()
+}
+
+func (i *injection) crashDuringCancellation() {
+	number, job := i.pickRunningJob()
+	i.allowRestartsOn(i.hosts...)
+	hosts := ListJobHosts(job)
+	victim := i.getNode(hosts[i.random.IntN(len(hosts))])
+	defer time.AfterFunc(time.Duration(i.random.Int64N(int64(400*time.Millisecond))), victim.kill).Stop()
+	i.cancelAndResume(number, job)
+}
+
+func (i *injection) cancelAndResume(number int, job *gangpb.Job) {
+	i.workload.ResumeAfterCancellation(number)
+	i.record.Fault.IsMissed = i.runGang("cancel", job.Id) != nil
+	requireSuccess(i.t, waitUntil("the resumption of "+job.Spec.Name, func() bool {
+		i.startStoppedNodes()
+		_, isPending := i.workload.canceledJobs.Load(number)
+		current := i.workload.ListJobs()[number]
+		return current == nil || !isPending && current.State == gangpb.JobState_JOB_STATE_RUNNING
+	}))
 }
 
 func (i *injection) preemptJobs() {

@@ -152,7 +152,8 @@ func openVM(pid int, previousScanTime time.Time) *observedVM {
 	mainPID := sandbox.MainPID
 	_, _ = fmt.Sscanf(mainDirectory, "/proc/%d", &mainPID) // A batch job has no such link.
 	cgroups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
-	takesSlot := parentGuestPID == 1 && guestPID != sandbox.GetMemberPID(mainPID, 0) && !bytes.Contains(cgroups, []byte("-commodity/"))
+	isBatchJob := mainDirectory == "" && bytes.Contains(cgroups, []byte("-commodity/"))
+	takesSlot := parentGuestPID == 1 && guestPID != sandbox.GetMemberPID(mainPID, 0) && !isBatchJob
 	return &observedVM{statFile: statFile, takesSlot: takesSlot, step: -1, blankTime: previousScanTime}
 }
 

@@ -38,6 +38,7 @@ type Launch string
 // The zero value is `gang run`. All but LaunchBatch run testdata/script.sh.
 const (
 	LaunchBatch            Launch = "batch --requeue"
+	LaunchBatchScript      Launch = "batch --requeue --cpus 1"
 	LaunchScript           Launch = "run --once"
 	LaunchPublishingScript Launch = "run --once --publish " + productDirectoryName
 	LaunchSbatch           Launch = "sbatch --wait --output " + sbatchLogName
@@ -133,7 +134,7 @@ func (s Shape) formatSubmission(name string, holdsOutput bool) []string {
 		command += " --constraint " + strings.Join(s.Hosts, "|")
 	}
 	switch s.Launch {
-	case LaunchBatch:
+	case LaunchBatch, LaunchBatchScript:
 		return strings.Fields(fmt.Sprintf("%s --name %s --memory %dMiB --", command, name, memoryMiB))
 	case LaunchSbatch:
 		return strings.Fields(fmt.Sprintf("%s --job-name %s --ntasks %d --mem-per-cpu %dM --checkpoint-interval %v", command, name, s.RankCount, memoryMiB, s.Interval))

@@ -44,6 +44,8 @@ type Workload struct {
 	mu           sync.Mutex
 	// jobs holds the newest status of each job whose `gang run` has not exited.
 	jobs map[int]*gangpb.Job
+	// canceledJobs has the numbers that ResumeAfterCancellation was called with.
+	canceledJobs sync.Map
 }
 
 // ListJobs returns the newest status of the jobs whose `gang run` has not exited, by job number.
@@ -57,6 +59,39 @@ func (w *Workload) ListJobs() map[int]*gangpb.Job {
 func (w *Workload) PauseSubmissions() (resume func()) {
 	w.submissionMu.Lock()
 	return w.submissionMu.Unlock
+}
+
+// ResumeAfterCancellation has RunJob resume the job the next time that it ends without success.
+func (w *Workload) ResumeAfterCancellation(number int) { w.canceledJobs.Store(number, true) }
+
+// NewCommand returns a command of gang for the cluster.
+func (w *Workload) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, w.GangPath, arguments...)
+	command.Env = append(command.Environ(), "GANG_CONFIG="+w.Client.GetConfigPath())
+	return command
+}
+
+// runToEnd runs a submission and the resumptions that it needs, and returns the last exit code. After a resumption, stdout is the job's log.
+func (w *Workload) runToEnd(ctx context.Context, number int, submission []string, stdout, stderr *bytes.Buffer) (code int, err error) {
+	run := func(arguments ...string) bool {
+		command := w.NewCommand(ctx, arguments...)
+		command.Dir, command.Stdout, command.Stderr = w.getJobDirectory(number), stdout, stderr
+		if err = command.Run(); command.ProcessState != nil {
+			code, err = command.ProcessState.ExitCode(), nil
+		}
+		return code == 0 && err == nil
+	}
+	name := filepath.Base(w.getJobDirectory(number))
+	for isSuccess := run(submission...); !isSuccess; {
+		if _, isCanceled := w.canceledJobs.LoadAndDelete(number); !isCanceled {
+			break
+		}
+		if run("resume", name) && run("wait", name) {
+			stdout.Reset()
+			isSuccess = run("logs", name)
+		}
+	}
+	return code, err
 }
 
 func (w *Workload) getJobDirectory(number int) string {
@@ -74,21 +109,19 @@ func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
 		return nil, err
 	}
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(ctx, w.GangPath, slices.Concat(shape.formatSubmission(name, w.HoldsOutput), shape.formatProgram(w.StepperPath, number))...)
+	submission := slices.Concat(shape.formatSubmission(name, w.HoldsOutput), shape.formatProgram(w.StepperPath, number))
 	if shape.isScript() {
-		command.Args = append(command.Args, w.ServerAddress)
+		submission = append(submission, w.ServerAddress)
 	}
-	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr
-	command.Env = append(command.Environ(), "GANG_CONFIG="+w.Client.GetConfigPath())
 	exit := &Exit{Job: number, Expected: shape.Expected}
 	shape.Expected = nil
 	w.History.Append(Record{Submit: &Submit{Job: number, Shape: shape}})
 
 	stopFollowing, stopWatching := w.followJob(ctx, number, name), w.watchProducts(ctx, number, shape)
-	err := command.Run()
+	code, err := w.runToEnd(ctx, number, submission, &stdout, &stderr)
 	stopWatching()
 	stopFollowing()
-	if command.ProcessState == nil {
+	if err != nil {
 		return nil, err
 	}
 	if shape.Launch == LaunchSbatch {
@@ -97,7 +130,7 @@ func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
 		stdout = *bytes.NewBuffer(log)
 		_ = os.Remove(filepath.Join(directory, sbatchLogName))
 	}
-	exit.Code, exit.Stderr, exit.Actual = command.ProcessState.ExitCode(), stderr.String(), digestOutput(stdout.Bytes(), directory)
+	exit.Code, exit.Stderr, exit.Actual = code, stderr.String(), digestOutput(stdout.Bytes(), directory)
 	w.History.Append(Record{Exit: exit})
 	// A removal that a fault defeats leaves a finished job, which the disk limit allows for.
 	_, _ = w.Client.RemoveJob(ctx, &gangpb.JobRequest{Job: name})
@@ -109,12 +142,14 @@ func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
 
 // followJob records each status of a job until stop is called.
 func (w *Workload) followJob(ctx context.Context, number int, name string) (stop func()) {
+	parent := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	var follower sync.WaitGroup
 	follower.Go(func() {
 		for ctx.Err() == nil {
-			// The job is unknown until `gang run` has created it.
-			if _, err := w.Client.FollowJob(ctx, name, func(job *gangpb.Job) { w.recordStatus(number, job) }); err == nil {
+			// The job is unknown until `gang run` has created it, and a canceled one may be resumed.
+			job, err := w.Client.FollowJob(ctx, name, func(job *gangpb.Job) { w.recordStatus(number, job) })
+			if err == nil && job.State != gangpb.JobState_JOB_STATE_CANCELED {
 				return
 			}
 			time.Sleep(retryDelay)
@@ -123,6 +158,12 @@ func (w *Workload) followJob(ctx context.Context, number int, name string) (stop
 	return func() {
 		cancel()
 		follower.Wait()
+		// A follower that watched a paused manager has missed the job's last restarts.
+		if job := w.ListJobs()[number]; job != nil && !job.State.IsFinal() {
+			if job, err := w.Client.GetJob(parent, &gangpb.JobRequest{Job: job.Id}); err == nil {
+				w.recordStatus(number, job)
+			}
+		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.jobs, number)

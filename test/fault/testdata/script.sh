@@ -14,7 +14,9 @@ announce_product() {
 
 run_tasks() {
   local arguments=(-n "$rank_count" "$task" "$job_number" $((seed + $1)) $phase_step_count "$step_milliseconds" first=$(($1 * phase_step_count)))
-  if [[ -z $server ]] || (($1 % 3 != 1)); then
+  if ((rank_count == 1)); then
+    "${arguments[@]:2}" serial
+  elif [[ -z $server ]] || (($1 % 3 != 1)); then
     mpirun.mpich -outfile-pattern stdout.%r "${arguments[@]}" && cat stdout.* && rm stdout.*
   else
     srun "${arguments[@]}" | sort -s -n -k1,1
@@ -25,7 +27,7 @@ mkdir -p products
 exec 4>>phases.log
 for ((phase = 0; phase < step_count / phase_step_count; phase++)); do
   mkdir "phase-$phase"
-  ${server:+srun --overlap -n 1} sh -c "sleep 0.$((step_milliseconds * 2)); echo $phase >>side.log" &
+  ${SLURM_JOB_ID:+srun --overlap -n 1} sh -c "sleep 0.$((step_milliseconds * 2)); echo $phase >>side.log" &
   (cd "phase-$phase" && run_tasks $phase) >"result.new"
   wait $!
   [[ ! -e result ]] || mv result result.old
