@@ -3,6 +3,7 @@ package fault
 import (
 	"flag"
 	"math/rand/v2"
+	"os"
 	"regexp"
 	"slices"
 	"testing"
@@ -75,7 +76,7 @@ func listAuditRounds() []auditRound {
 		{"scripts with outages", waitingSettings, scriptShapes, slices.Concat(selectKinds(recoveryKindPattern), briefOutageKinds), 0},
 		{"batch", scriptSettings, batchShapes, faultKinds, 0},
 		{"maintenance", rackSettings, maintenanceShapes, selectKinds("^(agent crash|host power loss|leader .*|rack .*|agent stop|suspension|cancellation.*|preemption)$"), 0},
-		{"limits", limitSettings, slices.Concat(CampaignShapes[1:], batchShapes), selectKinds("leader|manager |quorum|power loss|^agent crash$|suspension|preemption"), 0},
+		{"limits and managers", limitSettings, slices.Concat(CampaignShapes[1:], batchShapes), selectKinds("leader|manager |quorum|power loss|^agent crash$|suspension|preemption"), 0},
 		{"campaign", getDefaultSettings(), CampaignShapes, faultKinds, 0},
 	}
 }
@@ -104,6 +105,8 @@ func TestAudit(t *testing.T) {
 		t.Skip("select with -audit")
 	}
 	gangPath := getGangPath(t)
+	// Clients keep the addresses of added managers there.
+	requireSuccess(t, os.Setenv("XDG_STATE_HOME", getSharedPath("state")))
 	addReport := collectReports(t)
 	for index, round := range listAuditRounds() {
 		t.Run(round.name, func(t *testing.T) {

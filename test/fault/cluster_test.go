@@ -62,6 +62,10 @@ type cluster struct {
 	t *testing.T
 	// name is that of the bridge and of its nftables table.
 	name string
+	// subnet is the prefix of each address.
+	subnet string
+	// createdManagerCount includes those that have been removed.
+	createdManagerCount int
 	// directory is in memory. recordDirectory is on disk, and is kept if the test fails.
 	directory, recordDirectory string
 	gangPath                   string
@@ -142,7 +146,7 @@ func startCustomCluster(t *testing.T, gangPath string, seed uint64, shapes []Sha
 	for _, host := range c.hosts {
 		observer := &Observer{
 			History: c.history, Host: host.name, SlotCount: c.slotCount, MaxStoreBytes: c.maxStoreBytes, StoreDirectory: host.getDiskPath("store"),
-			ListProcesses: host.listProcesses, IsPaused: host.isPaused.Load, OnStep: c.recordStep,
+			ListProcesses: host.listProcesses, IsPaused: host.isPaused.Load, OnStep: c.recordStep, HasBatchJobs: slices.ContainsFunc(shapes, Shape.isBatch),
 		}
 		c.tasks.Go(func() { observer.Run(c.ctx) })
 	}
@@ -174,23 +178,13 @@ func (c *cluster) createDirectories(seed uint64) {
 }
 
 func (c *cluster) createNodes(subnet string) {
-	authorityDirectory := filepath.Join(c.directory, "authority")
+	c.subnet = subnet
 	var err error
-	c.authority, err = pki.CreateAuthority(authorityDirectory)
+	c.authority, err = pki.CreateAuthority(c.getAuthorityDirectory())
 	requireSuccess(c.t, err)
-	var addresses, peers []string
-	for index := range managerCount {
-		n := &node{cluster: c, name: fmt.Sprintf("manager-%d", index), role: pki.RoleManager, address: subnet + strconv.Itoa(10+index)}
-		c.managers, addresses, peers = append(c.managers, n), append(addresses, n.address+":7400"), append(peers, n.name+"="+n.address+":7401")
-	}
-	for _, n := range c.managers {
-		n.arguments = []string{"manager", "--peers", strings.Join(peers, ","), "--authority-dir", authorityDirectory}
-		if c.evictionTimeout != liveness.DefaultEvictionTimeout {
-			n.arguments = append(n.arguments, "--eviction-timeout", c.evictionTimeout.String())
-		}
-		if slices.ContainsFunc(c.shapes, Shape.isScript) {
-			n.arguments = append(n.arguments, "--outbound-networks", fmt.Sprintf("%s1:%d", subnet, serverPort))
-		}
+	var addresses []string
+	for range managerCount {
+		addresses = append(addresses, c.appendManager().address+":7400")
 	}
 	requireSuccess(c.t, daemon.WriteAdminConfig(c.authority, c.directory, addresses, 0, 0))
 	cpus, err := machine.ListCPUs()
@@ -214,6 +208,36 @@ func (c *cluster) createNodes(subnet string) {
 		n.create()
 	}
 }
+
+// appendManager does not create the node.
+func (c *cluster) appendManager() *node {
+	n := &node{cluster: c, name: fmt.Sprintf("manager-%d", c.createdManagerCount), role: pki.RoleManager, address: c.subnet + strconv.Itoa(100+c.createdManagerCount)}
+	c.managers = append(c.managers, n)
+	c.createdManagerCount++
+	c.configureManagers()
+	return n
+}
+
+// configureManagers sets the arguments of each manager's next start.
+func (c *cluster) configureManagers() {
+	var peers []string
+	for _, n := range c.managers {
+		peers = append(peers, n.formatPeer())
+	}
+	for _, n := range c.managers {
+		n.arguments = []string{"manager", "--peers", strings.Join(peers, ","), "--authority-dir", c.getAuthorityDirectory()}
+		if c.evictionTimeout != liveness.DefaultEvictionTimeout {
+			n.arguments = append(n.arguments, "--eviction-timeout", c.evictionTimeout.String())
+		}
+		if slices.ContainsFunc(c.shapes, Shape.isScript) {
+			n.arguments = append(n.arguments, "--outbound-networks", fmt.Sprintf("%s1:%d", c.subnet, serverPort))
+		}
+	}
+}
+
+func (n *node) formatPeer() string { return n.name + "=" + n.address + ":7401" }
+
+func (c *cluster) getAuthorityDirectory() string { return filepath.Join(c.directory, "authority") }
 
 func (c *cluster) listNodes() []*node {
 	return slices.Concat(c.managers, c.hosts)

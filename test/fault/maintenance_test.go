@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
@@ -30,6 +32,7 @@ var maintenanceKinds = []faultKind{
 	{"suspension", 1, false, (*injection).suspendJob},
 	{"cancellation", 2, false, (*injection).cancelJob},
 	{"cancellation with a crash", 2, false, (*injection).crashDuringCancellation},
+	{"manager replacement", 3, false, (*injection).replaceManager},
 	{"preemption", 1, false, (*injection).preemptJobs},
 }
 
@@ -104,6 +107,48 @@ func (i *injection) stopAgent() {
 	i.runLossless([]*node{victim}, func() {
 		victim.sendSignal(syscall.SIGTERM)
 		requireSuccess(i.t, victim.waitForExit())
+	})
+}
+
+// replaceManager adds a manager and removes a random one. During each change any manager may crash, and returns at once.
+func (i *injection) replaceManager() {
+	added := i.appendManager()
+	added.create()
+	added.start()
+	i.changeManagers(managerCount+1, "add", added.formatPeer())
+	removed := i.pickNode(i.managers)
+	i.changeManagers(managerCount, "remove", removed.name)
+	i.managers = excludeNodes(i.managers, removed)
+	i.configureManagers()
+	// It may stay up, and must then do no harm.
+	if i.random.IntN(2) == 0 {
+		removed.kill()
+	}
+}
+
+// changeManagers repeats a command until it has succeeded, or the leader lists voterCount managers that are all up.
+func (i *injection) changeManagers(voterCount int, arguments ...string) {
+	results := make(chan error, 1)
+	i.tasks.Go(func() {
+		results <- waitUntil(fmt.Sprintf("gang managers %v", arguments), func() bool {
+			return i.runGang(append([]string{"managers"}, arguments...)...) == nil || i.hasVoters(voterCount)
+		})
+	})
+	i.sleepUpTo(time.Second)
+	if victim := i.pickNode(i.managers); i.random.IntN(3) > 0 {
+		victim.kill()
+		victim.start()
+	}
+	requireSuccess(i.t, <-results)
+	requireSuccess(i.t, waitUntil(fmt.Sprintf("%d voting managers", voterCount), func() bool { return i.hasVoters(voterCount) }))
+}
+
+func (c *cluster) hasVoters(count int) bool {
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	response, _ := c.workload.Client.ListManagers(ctx, &emptypb.Empty{})
+	return len(response.GetManagers()) == count && !slices.ContainsFunc(response.GetManagers(), func(manager *gangpb.ManagerStatus) bool {
+		return manager.State != gangpb.ManagerState_MANAGER_STATE_FOLLOWER && manager.State != gangpb.ManagerState_MANAGER_STATE_LEADER
 	})
 }
 

@@ -41,6 +41,8 @@ type Observer struct {
 	StoreDirectory string
 	// MaxStoreBytes is that of Usage.
 	MaxStoreBytes int64
+	// HasBatchJobs exempts the VMs in the commodity zone from the slots.
+	HasBatchJobs bool
 	// ListProcesses returns the IDs of the host's processes.
 	ListProcesses func() []int
 	// IsPaused, if set, reports whether a fault has stopped the host or its agent, but not the observer.
@@ -119,7 +121,7 @@ func (o *Observer) updateProcesses(pids []int) {
 	}
 	for _, pid := range pids {
 		if _, isKnown := o.processes[pid]; !isKnown {
-			o.processes[pid] = openVM(pid, o.scanTime)
+			o.processes[pid] = o.openVM(pid)
 		}
 	}
 }
@@ -134,7 +136,7 @@ func readGuestPID(pid int) (guestPID, parentPID int) {
 	return guestPID, parentPID
 }
 
-func openVM(pid int, previousScanTime time.Time) *observedVM {
+func (o *Observer) openVM(pid int) *observedVM {
 	guestPID, parentPID := readGuestPID(pid)
 	parentGuestPID, _ := readGuestPID(parentPID)
 	if guestPID < sandbox.MainPID || parentGuestPID == 0 {
@@ -150,11 +152,11 @@ func openVM(pid int, previousScanTime time.Time) *observedVM {
 		return nil
 	}
 	mainPID := sandbox.MainPID
-	_, _ = fmt.Sscanf(mainDirectory, "/proc/%d", &mainPID) // A batch job has no such link.
+	_, _ = fmt.Sscanf(mainDirectory, "/proc/%d", &mainPID) // A sandbox may lack the link.
 	cgroups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
-	isBatchJob := mainDirectory == "" && bytes.Contains(cgroups, []byte("-commodity/"))
+	isBatchJob := o.HasBatchJobs && bytes.Contains(cgroups, []byte("-commodity/"))
 	takesSlot := parentGuestPID == 1 && guestPID != sandbox.GetMemberPID(mainPID, 0) && !isBatchJob
-	return &observedVM{statFile: statFile, takesSlot: takesSlot, step: -1, blankTime: previousScanTime}
+	return &observedVM{statFile: statFile, takesSlot: takesSlot, step: -1, blankTime: o.scanTime}
 }
 
 // hasExited is true from the moment at which an exiting process drops its root directory.

@@ -90,6 +90,8 @@ var FileShapes = []Shape{
 	{RankCount: 4, Seed: 12, StepCount: 250, StepDuration: 40 * time.Millisecond, Interval: 3 * time.Second, HasLargeFiles: true},
 }
 
+func (s Shape) isBatch() bool { return s.Launch == LaunchBatch || s.Launch == LaunchBatchScript }
+
 func (s Shape) isScript() bool { return s.Launch != "" && s.Launch != LaunchBatch }
 
 // countPhases returns 0 unless the job is a script.
