@@ -19,7 +19,7 @@ CHECK_SKIPS := go run ./scripts/checkskips $(if $(STRICT),-strict)
 QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-topology test-qemu-zones test-qemu-huge-pages test-qemu-sandbox
 
 .PHONY: $(QEMU_TARGETS) test-qemu build-qemu setup-qemu test-broken-simulation test-broken-faults
-.PHONY: test-regression test-regression-idle
+.PHONY: audit test-regression test-regression-idle
 .PHONY: deb demo examples setup-go setup-examples night build test test-race lint generate setup clean
 
 build: setup-go ## Write bin/gang
@@ -60,6 +60,9 @@ test-broken-simulation: ## Require that the simulation catches each deliberately
 # A cluster needs about two cores.
 test-broken-faults: setup ## Require that the fault tests catch each deliberately broken build; needs root
 	go test -json -count 1 -timeout 30m ./test/fault -run Broken -broken -parallel $$((($$(nproc) + 1) / 2)) | $(CHECK_SKIPS)
+
+audit: setup ## Check the promises under faults with a new seed, in about 10 minutes; needs root, 4 cores and 25 GB; takes AUDIT_FLAGS
+	go test -v -count 1 -timeout 20m ./test/fault -run Audit -audit 2m -parallel 3 -seed $$(($$(date +%s) % 1000000 * 100)) $(AUDIT_FLAGS)
 
 test-qemu: $(QEMU_TARGETS) ## Check cgroup v2 and the package under systemd, in emulated machines; needs root
 
