@@ -10,10 +10,10 @@ With the manager's directory on a file system that `fsfreeze` stops for 30 s, th
 | Option | Verdict |
 |---|---|
 | Every command waits longer | A cluster without a quorum would make `gang jobs` hang. Rejected |
-| Every call that a leader has held waits longer | A leader without a quorum holds any write for 7 s. Rejected |
+| Every call that a leader has held waits longer | A leader without a quorum holds any write for seconds. Rejected |
 | **`checkpoint` and `suspend` wait 2 minutes, once begun and while a manager accepts connections** | Chosen |
 | Slow the saves while a manager on that disk is slow | Agents do not know of it, and only local clusters share a disk among so many. Not built |
 
 The same run showed a second way to fail in b55ae3e: 9 s into the cut, one host could not reach another, and the job restarted. A running job now pauses for that.
 
-Wrong guesses: eight aborted cuts in a row, and a full disk. No cut was aborted with 192 to 384 ranks on 4 CPUs, or with 1,024 on 32, and 28 GB stayed free.
+Wrong guesses: eight aborted cuts in a row, and a full disk. No cut was aborted with 192 to 384 ranks on 4 CPUs, or with 1,024 of the current version on 32, and 28 GB stayed free.

@@ -33,16 +33,17 @@ func (vm *VM) readMappingFlags(p *capturedProcess) ([]procfs.Mapping, error) {
 	}
 	flagged, err := procfs.ReadMappingsWithFlags(p.pid)
 	*p.flagCache = flagCache{changeCount: changeCount}
-	if err == nil && !slices.ContainsFunc(flagged, hasBehavioralFlags) {
+	if err == nil && !slices.ContainsFunc(flagged, vm.config.hasBehavioralFlags) {
 		p.flagCache.mappings = flagged
 	}
 	return flagged, err
 }
 
 // hasBehavioralFlags reports whether a restore with other flags could change what the guest does.
-func hasBehavioralFlags(mapping procfs.Mapping) bool {
-	// Whether a shared mapping may become writable depends on how its file was opened.
-	if mapping.ProtectionKey != 0 || mapping.IsShared && mapping.Protection&unix.PROT_WRITE == 0 && !strings.HasPrefix(mapping.Path, "/usr/") {
+func (c *Config) hasBehavioralFlags(mapping procfs.Mapping) bool {
+	// Whether a shared mapping may become writable depends on how its file was opened. The guest library has one in every process.
+	isOpenedOneWay := strings.HasPrefix(mapping.Path, "/usr/") || slices.Contains(c.VolatilePaths, mapping.Path)
+	if mapping.ProtectionKey != 0 || mapping.IsShared && mapping.Protection&unix.PROT_WRITE == 0 && !isOpenedOneWay {
 		return true
 	}
 	return slices.ContainsFunc(mapping.Flags, func(flag string) bool {

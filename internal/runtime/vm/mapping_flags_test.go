@@ -33,3 +33,12 @@ func TestFlagCacheFollowsAnonymousMappingsOnly(t *testing.T) {
 		t.Error("a mapping of another file is found in the cache")
 	}
 }
+
+func TestOnlyTheProgramsReadOnlySharedMappingsDisableTheFlagCache(t *testing.T) {
+	config := Config{VolatilePaths: []string{"/library/table"}}
+	for path, expected := range map[string]bool{"/library/table": false, "/usr/lib/cache": false, "/data/grid": true} {
+		if actual := config.hasBehavioralFlags(procfs.Mapping{Path: path, IsShared: true}); actual != expected {
+			t.Errorf("hasBehavioralFlags is %v for %s, expected %v", actual, path, expected)
+		}
+	}
+}
