@@ -25,7 +25,7 @@ These are in addition to the README's list. Most are known only from reading the
 |---|---|
 | Job directory | A call can wait for a server with a storage error until the job restarts |
 | Named pipes | A restart within the 10 s of a pipe between VMs forgets the earlier opens. A pipe that appears later in a host tree is writable |
-| Live bases | A job that has removed a file to which it had appended can see it again while a `gang fetch` writes it. After the host replaces a root, a write can get `EROFS` for 1 s, and `..` needs no search permission: [why](live-base.md#what-linux-does-not-allow) |
+| Live bases | A job that has removed a file to which it had appended can see it again while a `gang fetch` writes it; a test would have to stop the client between two calls. After the host replaces a root, a write can get `EROFS` for 1 s, and `..` needs no search permission: [why](live-base.md#what-linux-does-not-allow) |
 | Processes | Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. A background process that waits without end for a lock holds the job. A killed agent can stay in state `D` until another starts |
 | Steps | A static `mpirun` is not replaced. A small step can overtake a waiting one without limit |
 | Outages | A stream whose receive window was full can stay idle for as long as the outage lasted. Before Linux 6.15, an agent that stalls for 3 s in an outage can cost a restart. The standby fetches no job directory for a lost coordinator. An overloaded host can be evicted although it is healthy |
