@@ -48,7 +48,8 @@ The order of creation costs one etcd commit for each job in turn. It was kept, b
 
 ## The limit, and what stands in the way
 
-At 117 ms for each job, 32 idle CPUs allow 270 jobs a second, and the serial creation allows 180 to 190 on this busy machine. The agents' profile is flat: 39% system calls, mostly for files and cgroups, and no part above 10%.
+At 117 ms for each job, 32 idle CPUs allow 270 jobs a second. The serial creation allows 180 to 190 on this busy machine, and only 70 to 95 with 1,000 jobs, because each waits for a pass of the leader over all jobs.
+That is not the limit yet: without the order, 1,000 jobs ran at 40 and 46 a second, against 47 and 55 with it. Two thirds of the started jobs still wait for a sandbox's permit. The agents' profile is flat: 39% system calls, mostly for files and cgroups, and no part above 10%.
 
 | Remaining cost | For each job | A way out |
 |---|---|---|
@@ -56,5 +57,7 @@ At 117 ms for each job, 32 idle CPUs allow 270 jobs a second, and the serial cre
 | About 100 mounts and a network namespace, under locks of the whole machine | Not measured alone | A pool of prepared sandboxes. Separate machines do not share these locks |
 | The store's collector measures every lineage at each wake-up | 2 to 3 ms at 400 stored jobs, and growing | Count the bytes as they are written |
 | Outputs for one directory are written in turn, each by a new process | 50 ms of waiting | One writer for several outputs |
+
+Three runs did not end within 45 to 50 s. In the one that was examined, another cluster on the machine was launching a wide job at a load of 850, and all 256 placed jobs were starting.
 
 The time of the agent's children before they join a cgroup counts as the host's noise, now also on its reserved CPUs.
