@@ -19,3 +19,13 @@ A commit waits for the slowest of hundreds of paths, and the leader keeps each r
 
 Only the coordinator can tell that a host is slow, by comparing it with the others. Its rule uses only what reports had already: the bytes that each host has transferred.
 The new replica host needs the whole image, so the rule compares the projected remaining time with the time of that, and not with a fixed ratio. It cannot tell which end is slow, which is why it demands a factor of two, and redirects a writer once an hour at most.
+
+## What a review found
+
+Each has a script in the coordinator's `testdata/slow_replica`. None could commit a checkpoint with fewer than two copies, because the holders are the stores that confirmed their pins.
+
+| Case | Effect | Rule |
+|---|---|---|
+| A host's first report of a save has no byte count, because its sampling timed out | All bytes since its store opened counted as this save's, so healthy hosts looked slow and sent whole images | Such a report is ignored |
+| The leader has recorded a move that the coordinator has yet to learn of, or has no host that is not avoided | The writer was redirected to itself, or to a host that had just failed a save | It keeps its replica host |
+| The new replica host's disk hangs | The next attempt avoided only the old one, and a second timeout restarts the job | It avoids both |

@@ -153,20 +153,17 @@ func (c *Coordinator) observeParticipant(current *operation, host string, report
 	}
 }
 
-// observeTransfers keeps a step from timing out while it advances.
+// observeTransfers keeps a step from timing out while it advances. transferredBytes is 0 if the host's sampling timed out.
 func (c *Coordinator) observeTransfers(current *step, host string, transferredBytes uint64) {
 	progress, hasReport := current.progress[host]
-	if index, isAsked := current.indexes[host]; !isAsked || current.results[index] != nil || hasReport && transferredBytes <= progress.lastBytes {
+	if index, isAsked := current.indexes[host]; !isAsked || current.results[index] != nil || transferredBytes <= progress.lastBytes {
 		return
 	}
 	if !hasReport {
 		progress.firstBytes = transferredBytes
 	}
 	progress.lastBytes, progress.lastTime = transferredBytes, c.now
-	current.progress[host] = progress
-	if transferredBytes > 0 {
-		current.deadline = c.now.Add(current.timeout)
-	}
+	current.progress[host], current.deadline = progress, c.now.Add(current.timeout)
 }
 
 // failOperation ends an operation and applies what the failure means for the job. The job does not

@@ -34,6 +34,7 @@ import (
 //	answer only=NAME | answer except=NAME     leave the other requests, or those named NAME, pending
 //	answer copy=MIB omitted=MIB rate=MIB      what Scan finds for rank 1, and what Probe measures per second
 //	answer stored=MIB                         what a save has added to the store
+//	answer replica=HOST                       the replica host of all ranks in the leader's plan
 //	advance DURATION large=(a)                these hosts report ranks that need prestaging
 //	advance DURATION overflowing=(a)          these hosts report too little staging memory
 //	advance DURATION growing=(a)              the ranks on these hosts fill 1 GB of memory a second
@@ -260,6 +261,9 @@ func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
 				result.Changes = []*workerpb.MemoryChange{{Rank: 1, CopyBytes: getBytes("copy"), OmittedBytes: getBytes("omitted")}}
 				result.StoredBytes = getBytes("stored")
 				result.BytesPerSecond = float64(getBytes("rate"))
+			}
+			if plan, isPlan := reply.Message.(*gangpb.CheckpointPlan); isPlan && data.HasArg("replica") {
+				plan.RankReplicas = slices.Repeat([]string{getArgument[string](t, data, "replica")}, len(s.hosts))
 			}
 		}
 		s.apply(reply)

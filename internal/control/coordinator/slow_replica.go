@@ -100,7 +100,9 @@ func (c *Coordinator) requestOtherReplicas(t *cut, writer string, fraction float
 		}
 		step := &workerpb.Redirect{Operation: t.number, Replicas: map[uint32]string{}, Addresses: map[string]string{}}
 		for rank, replica := range plan.RankReplicas {
-			if c.job.Ranks[rank].Host == writer && !slices.Contains(current.replicas[writer], replica) {
+			// The leader names an avoided host if it has no other, and the writer if it has just recorded a move of the rank.
+			if c.job.Ranks[rank].Host == writer && replica != writer && !slices.Contains(request.AvoidHosts, replica) {
+				current.replicas[writer] = append(current.replicas[writer], replica)
 				step.Replicas[uint32(rank)], step.Addresses[replica] = replica, plan.Addresses[replica].GetControl()
 				t.redirectedImages[rank], c.job.Addresses[replica] = redirectedImage{writer, replica}, plan.Addresses[replica]
 			}
