@@ -119,15 +119,20 @@ func (c *cluster) waitForHosts(ctx context.Context, expectedCount int) error {
 }
 
 func (c *cluster) waitForHostCount(ctx context.Context, state gangpb.HostState, minCount int) error {
-	return testcluster.WaitUntil(ctx, fmt.Sprint(minCount, " hosts are in ", state), func() (bool, error) {
+	var count int
+	err := testcluster.WaitUntil(ctx, fmt.Sprint(minCount, " hosts are in ", state), func() (bool, error) {
 		reply, err := c.client.ListHosts(ctx, &emptypb.Empty{})
 		hosts := slices.DeleteFunc(reply.GetHosts(), func(host *gangpb.Host) bool { return host.State != state })
-		if len(hosts) < minCount {
+		if count = max(count, len(hosts)); len(hosts) < minCount {
 			// Faster polling would load the leader.
 			time.Sleep(hostPollInterval)
 		}
 		return len(hosts) >= minCount, err
 	})
+	if err != nil {
+		return fmt.Errorf("%w; at most %d were", err, count)
+	}
+	return nil
 }
 
 // listEvents returns the retained events by type, from startTime on.

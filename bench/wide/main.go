@@ -24,7 +24,8 @@ import (
 	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
-const rankMebibytes = 256
+// rankMebibytes leaves a machine of 32 GiB with 120 ranks enough staging memory for all of them.
+const rankMebibytes = 160
 
 type options struct {
 	rankCount, ranksPerHost, ranksPerVM int
