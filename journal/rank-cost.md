@@ -36,16 +36,55 @@ A sandbox cannot unmount single inherited mounts, because its user namespace loc
 
 b55ae3e and 6ceda774 alternated three times on an idle machine with 32 CPUs. [The table](../docs/performance.md#a-wide-job-of-real-ranks) has the method and each figure.
 
-- The first run of each version ended when its first `gang checkpoint` exited with 1. Only the end of the output was kept, which lacks the message, so the cause is not known.
+- The first run of each version ended when its first `gang checkpoint` exited with 1. Only the end of the output was kept, which lacks the message, so the cause was not known. [It was found later](bug-checkpoint-gives-up-on-stalled-manager.md).
 - The gain in the launch of 128 ranks does not show here: 24.2 and 21.9 s against 21.1 and 23.7 s. Nor is the restart faster: 21.5 s twice against 25.2 and 17.9 s.
 - The pause is longer, 1.03 and 0.89 s against 0.76 and 0.81 s, and a rank costs 36.1 MiB against 31.8 and 31.9. Neither is traced to a change.
 - A whole run, with the cluster's start and end and three requested checkpoints, took 126 and 123 s against 153 and 156 s, and 2,508 and 2,378 s of CPU time against 2,777 and 2,829 s.
   That gain lies outside the timed phases, and is not traced either.
 
+## The limit
+
+These figures are from a machine with Linux 7.3 and a load average of 25 to 290 from other work, which also creates namespaces. CPU times are those of 4 CPUs, where equal runs differ by up to 20%.
+
+| ms of CPU time for each rank, at 192 to 256 ranks, before the changes below | Agent | Launcher and init | Model | Sum | 1,024 ranks on 32 CPUs would need |
+|---|---|---|---|---|---|
+| Launch | 78 | 32 | 56 | 167 | 5.3 s |
+| Pause of the second cut; of the third | | | | about 20; 11 | 0.6; 0.35 s |
+| Restart | 84 | 38 | 7 | 130 | 4.2 s |
+
+So CPU time would meet the targets of the launch and the restart. At 1,024 ranks the launch took 33.7 s, with 38% of the CPUs idle, and from 17 to 31 s the job computed almost nothing. **The rest is waiting for the kernel.**
+Ranks that spin are not the cause: they block in PMI's barrier, and a restored rank is frozen until all are loaded.
+
+| Machine-wide lock | Threads that waited, at the peak of a launch of 384 ranks | Who takes it |
+|---|---|---|
+| rtnl | 282 ranks, 21 inits | `MPI_Init` calls `getifaddrs` 8 times; an init configures three links; the end of any network namespace |
+| That of sysfs | 76 ranks | hwloc opens 1,100 files; each new or removed link writes |
+| That of mounts | 32 inits, 17 threads of agents, and 22 of agents in a cut | About 290 calls for each VM; each read of a mount table |
+
+The worst holder of rtnl is the kernel's removal of a network namespace. For each sysfs file of its links, it searches the inodes of every mounted sysfs (`__kernfs_remove`, `ilookup`), and each VM has one.
+With 1,024 VMs beside tests that kept ending namespaces, that worker was busy about half of the time, and a launch had not ended after 100 s. Every other VM of the machine then took 45 s to start.
+A restart ends and creates 1,024 namespaces at once, so it should meet the same cost, which grows with the square of the VMs of one kernel; I have no profile of that. Whether Linux 6.18 does this is not checked.
+
+## Further changes
+
+| Change | Gain by itself |
+|---|---|
+| The guest library fetches hundreds of PMI values with one request | With 1,024 ranks, the gets took 16 ms for each rank in the agent and 5 in the model, besides wake-ups. The agent's part fell from 3.7 ms with 256 ranks to 0.5 with 192. A rank of 4,920 now makes about 20 requests |
+| Ranks under 64 MiB are not collapsed into huge pages | 8 ms in a launch of 256 ranks and 17 with 1,024. I had expected it to end the stall of 13 s, because a collapse waits for all CPUs, and the commit says so. The later stalls were in rtnl, so that one probably was too |
+| All VMs are built before any rank starts | **No gain shown.** 192 ranks launched in 10.0 s against 9.2 s, once each. It keeps the job's own writers of the three locks away from `MPI_Init`, but all VMs then exist during it, which makes others' namespaces dearer to remove. The launch that did not end had this change; one of b55ae3e, without it, had not ended after 50 s |
+| /proc is protected with 50 calls in place of 150, and a covered mount is not looked up 1,000 times | 0.1 and about 1.5 ms, and 100 fewer acquisitions of the mount lock for a job of root |
+| Snapshots share one read of the agent's mount table | At most 0.5 ms in a pause at 256 ranks. The table grows with the host's VMs. No gain while other work changes mounts |
+| The cache of mapping flags works again | From 2.0 to 0.1 ms in each pause after the first. The guest library's read-only mapping of the identity table had disabled it in every rank, so large ranks gain too, which is not measured |
+
+The first version of the prefetch sent its request to whatever served `PMI_FD`. Hydra, in a job of one rank, aborts on an unknown command. The agent now announces the command in its reply to `get_maxes`.
+Building the VMs earlier also made the step `Start` short, and the first cut then fell into `MPI_Init` again: 220 ms for each rank in place of 160. Its delay now counts both steps.
+
 ## What remains
 
-- **MPICH gets every other rank's address with one request each**, also under `mpirun`. With 1,024 ranks that is about 120 ms for each, with the wake-ups. Its PMI client is not exported, so the guest library
-  could only answer by intercepting `read` and `write`, which would hang a client that polls. Not built.
+- **One sysfs for each VM**, as above. A read-only mount of the host's, with generated files for `eth0`, would remove that term and most waits for sysfs. It changes what UCX and libfabric read, and was not built.
+- MPICH asks for `PMI_hwloc_xmlfile`. A topology from the agent would save about 20 ms of a launch with 32 CPUs. Not built.
+- Each VM's `/etc/hosts`, the plan in `Presave` and placement still grow with the job. With 1,024 ranks, the first took 0.8 ms for each, and the scan in `connect` 1.7; the others are not measured. TLS handshakes take 10 of the 200 ms of a first checkpoint.
+
 - **A `connect` tests each descriptor of the caller** for duplicates and epoll registrations, which Linux does not list for a file. With an MPI that connects all pairs, that is 31 of 400 ms at 96 ranks, and grows
   with the square of the ranks in each rank. Observing `dup` and `epoll_create` would avoid it, and cost every other program. Not built.
 - **Two starts of the binary** take about 20 ms, for the Go runtime and the packages that are initialized first. A permanent launcher would save half.

@@ -76,3 +76,41 @@ and hosts that share a kernel also share its locks. NOAA's job has 120 ranks on 
 With 8 cores each, a core has 15 ranks, where NOAA's has one. The ranks sleep, so that slows only what is bound by CPU time: at 256 ranks, a launch took 167 ms for each rank, a cut's pause about 15 and a restart 130.
 That predicts 2.5, 0.2 and 2 s, and whatever grows with the width comes on top. The answer is yes if the first step ends within 20 s of `gang run`, the second checkpoint stalls the job for under 1 s,
 and both `gang restart` and a silent power loss stall it for under 30 s. `bench/wide` was rehearsed with 120 ranks in five network namespaces.
+
+## The answer: no, no and no, with right output
+
+One run of a3e65fa4, on 43 virtual machines of 8 cores whose network is a mesh of tunnels. All 273 steps were verified. The hypervisors took 0.7 cores of the median machine, and about 4 of a few, which changed over time.
+The limit is the CPU time that a rank needs on one machine at 192 ranks ([rank-cost.md](rank-cost.md#the-limit)), times 15 ranks a core, with 5 ms for each further MiB in a restart.
+MPICH's memory grows by 4.6 KiB for each other rank, so an image had 30 MB, and a checkpoint 154 GiB. I had predicted from images of 8 MB.
+
+| Phase | Took, s | Limit | Half of the hosts | 90% | All | Busy cores of 8, until 90% | The last host |
+|---|---|---|---|---|---|---|---|
+| **Launch** | 22.9 | 3 | | | | | |
+| Build the VMs | | | 2.0 | 3.2 | 5.1 | 3.3 | 4.2 cores stolen |
+| All ranks in `main` | | | 8.3 | 9.2 | 10.8 | 7.3 on the median host, from 6 to 8 s | 3.9 stolen a little later |
+| All past `MPI_Init` | | | 22.4 | 22.5 | 22.7 | Median: 0.5 from 10 to 16 s, then 1.7 to 3.3 | All wait for it |
+| **Pause of the second cut** | 4.3 | 0.3 | | | | | |
+| Freeze and copy | | | 0.68 | 0.99 | 2.66 | 3.0 | 4.8 stolen |
+| Capture the streams | | | 0.65 | 1.17 | 1.65 | 1.5 | 4.4 stolen |
+| Its save | | | 1.7 | 2.2 | 3.2 | 3.1 | 4.6 stolen |
+| **`gang restart`** | 44.3 | 3.5 | | | | | |
+| Build and load the VMs | | | 13.1 | 18.4 | 42.8 | 3.9 | 4.1 stolen |
+| Connect the streams | | | 0.64 | 0.91 | 1.53 | 2.6 | 4.2 stolen |
+| **Power loss** | 87.0 | | | | | | |
+| Build and load the VMs | | | 12.7 | 19.2 | 37.8 | 3.6 | 4.5 stolen |
+
+Times are from the start of each step, and those of `main` and `MPI_Init` from the submission. Clocks differed by up to 0.085 s. The first checkpoint took 77 s, and a move stalled the job for 0.7 s.
+
+- **The tail is stolen CPU time** in every phase. Without the slowest tenth of the hosts, the restart would have taken about 20 s and the pause about 2.4 s. The benchmark turns mitigation off, and placement does not avoid such a host.
+- **A power loss costs two restarts.** The job waits for a silent host as long as a rollback would cost, here 47 s. So the target of 30 s needs a restart of 15 s.
+- **A launch** computes for 5 s, waits 6 s for two slow hosts at PMI's barrier, and then takes 6 s with mostly idle CPUs. My guess for those is the successive connections of MPICH's first collectives; it is not traced.
+- **The median host loaded for 13 s** with 5 busy cores and an almost idle disk. That is three times the CPU time for each MiB of one machine. All 120 loads ran at once, with 16 buffers of 512 KiB each, and their trees exceed the
+  store's cache of 2,048 nodes. The first touch of memory that the hypervisor has taken back may be the rest; that is not measured.
+- **Only 16 of 148 GB stayed in memory.** The benchmark reserved 30 of 31.4 GiB, which left 1.9 GiB of staging memory, and a partly filled chunk takes 2 MiB of that. It also made each cut presave. It now reserves 160 MiB for a rank.
+- **Capturing the streams mostly waited.** Each rank asked each of its peers' hosts separately, and all but two requests to a host opened a connection, during the pause.
+
+## 5,000 modelled hosts: attempted, and failed
+
+The same machines ran 125 racks of 40 agents. 4,960 hosts joined within 11 s of the election, and none failed in the next 4 minutes. All 40 hosts of one rack never joined, so no job was submitted.
+That rack's log was not kept. A rack's process ends if one agent cannot start, and this one had been given the ports 1980 to 2059, so my guess is that one of them was in use. The limit on open files was not the cause
+for the leader, which logged no error. The benchmark now says how many hosts it has seen. 90,000 ranks on 5,000 hosts remain unmeasured.
