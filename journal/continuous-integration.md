@@ -83,8 +83,9 @@ start of each goroutine and each function with a context: 1,861 sites, of which 
 |---|---|---|---|---|
 | The last message of a failing job never arrived, and the test waited without a deadline | The product. The job directory counted a snapshot as publishable once it was written. The rank's exit then aborted that cut, and no other was demanded | The host tells the directory of each cut that has not committed | 3 of 37 under contention | 0 of 32 |
 | The same | The product. A rank's exit was published before the VM counted as exited, and a `Stop` in between discarded its unsent bytes | One lock covers both | 1 of 30 with random delays; 6 of 6 with 400 ms at that line | 0 of 12 with the 400 ms |
-| "direct writes store zeros" was not caught | The test. If the stream to the replica lacked a batch, the broken build read its own zeros, aborted the cut and restarted from the input. The scenario ignored the failed request, so the power loss found no checkpoint | A scenario waits for a confirmed checkpoint | 3 of 20 under contention | See below |
-| The unmodified build "restarted with no fault" after a power loss | The test. The fault ended before the nodes were started, and their start and an election had to fit into the 5 s that are allowed for detection. The campaign had the same two faults | Such a fault lasts until a leader has all hosts | 1 of 4, at a load average of 345 | See below |
+| The same in a VM of several ranks, found by reading | The product. The VM outlives its failed rank, so the kill discarded all unsent bytes | The relays go on, and reset the connections that only the kill closes | 2 of 2 | 0 of 60 with random delays |
+| "direct writes store zeros" was not caught | The test. If the stream to the replica lacked a batch, the broken build read its own zeros, aborted the cut and restarted from the input. The scenario ignored the failed request, so the power loss found no checkpoint | A scenario waits for a confirmed checkpoint | 3 of 20 under contention | 0 of 8 |
+| The unmodified build "restarted with no fault" after a power loss | The test. The fault ended before the nodes were started, and their start and an election had to fit into the 5 s that are allowed for detection. The campaign had the same two faults | Such a fault lasts until a leader has all hosts | 1 of 6, at a load average of 345 | 0 of 10 |
 
 Wrong guesses for the missed defect were a job that ends before its fault, and a save of the urgent class, which uses no direct writes. The first was possible for every scenario, however.
 So were a periodic cut just before a restart, a hold during the 300 ms in which the directory had to change, a disk that was filled only after the cut, and a 600 ms timeout that missed an 800 ms pause.

@@ -106,6 +106,22 @@ func TestConnections(t *testing.T) {
 	}
 }
 
+// TestLastMessagesOfASharedVM has a rank fail while its VM runs on.
+func TestLastMessagesOfASharedVM(t *testing.T) {
+	cluster, flags := testcluster.New(t, testcluster.Options{HostCount: 2, ReservedCPUCount: 2}), []string{"run", "-n", "2", "--ranks-per-vm", "2"}
+	checkLastMessages(t, cluster, flags)
+
+	// The message of the rank that is killed must not look complete.
+	const script = `if [ $PMI_RANK = 0 ]; then until [ -e /tmp/sent ]; do sleep 0.05; done; exit 3; fi
+		exec 7<>/dev/tcp/127.0.0.1/$0; printf 'last\npart' >&7; touch /tmp/sent; exec sleep 1000`
+	s := startServer(t)
+	job := testcluster.Must(cluster.Start(t.Context(), t.TempDir(), append(flags, "--connect", s.address, "--", "bash", "-c", script, s.port)...))(t)
+	if result := job.Wait(); result.ExitCode != 3 {
+		t.Errorf("got %+v, expected exit code 3", result)
+	}
+	s.expectResult(t, "last, 4 bytes, reset: true")
+}
+
 func checkMoveAndCrash(t *testing.T, cluster *testcluster.Cluster) {
 	ctx, s, gateDirectory := t.Context(), startServer(t), t.TempDir()
 	client := testcluster.Must(filepath.Abs("testdata/client.py"))(t)

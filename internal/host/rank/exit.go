@@ -137,11 +137,15 @@ func (r *Rank) GetExit() *workerpb.RankExit {
 	return r.exit
 }
 
-func (r *Rank) markStopping() {
+// markStopping precedes a kill. At the job's end, a VM that has outlived the failure of one of its ranks still sends that rank's last bytes.
+func (r *Rank) markStopping(isJobEnding bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.stopping = true
-	if r.machine != nil && !r.hasExited() {
+	switch r.stopping = true; {
+	case r.machine == nil || r.hasExited():
+	case isJobEnding && r.exit != nil:
+		r.endpoint.GetOutbound().PrepareKill()
+	default:
 		r.endpoint.GetOutbound().Stop()
 	}
 }
@@ -154,7 +158,7 @@ func (r *Rank) isStopping() bool {
 
 // Stop implements worker.Rank.
 func (r *Rank) Stop(ctx context.Context) error {
-	r.markStopping()
+	r.markStopping(true)
 	machine := r.getMachine()
 	if machine == nil {
 		return nil

@@ -286,7 +286,7 @@ func (r *Rank) signalMember(machine *vm.VM, m *member, signal syscall.Signal) {
 
 // Disconnect implements worker.Rank.
 func (r *Rank) Disconnect() {
-	r.markStopping()
+	r.markStopping(false)
 	r.cancel()
 	if r.mount != nil {
 		r.mount.Disconnect()

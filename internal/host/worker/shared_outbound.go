@@ -39,7 +39,7 @@ func (m *member) withholdsExit(exit *workerpb.RankExit) bool {
 
 // Sender is a Rank whose outbound bytes may wait for a cut that omits the ranks.
 type Sender interface {
-	// HasUnsentBytes is false unless the rank has exited on its own. It may be called at any time.
+	// HasUnsentBytes is false unless the VM, or one of its ranks, has exited on its own. It may be called at any time.
 	HasUnsentBytes() bool
 	// FlushFiles takes the place of BeginCapture in such a cut.
 	FlushFiles(ctx context.Context) error

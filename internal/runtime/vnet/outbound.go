@@ -84,6 +84,18 @@ func (o *Outbound) Stop() {
 	o.wakeAllLocked()
 }
 
+// PrepareKill precedes the kill of a guest that continues nowhere. The relays send what it has written, and then
+// reset each connection that only the kill closes.
+func (o *Outbound) PrepareKill() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, r := range o.relays {
+		r.isGuestReset = r.isGuestReset || !r.hasGuestEnded
+	}
+	o.isFrozen = false
+	o.wakeAllLocked()
+}
+
 // Close calls Stop, and resets the guest's connections.
 func (o *Outbound) Close() {
 	o.Stop()
