@@ -91,7 +91,7 @@ func buildChildSpec(parent, requested *gangpb.JobSpec) (*gangpb.JobSpec, error) 
 	spec.CheckpointInterval, spec.TimeLimit, spec.WarningSignal = requested.CheckpointInterval, requested.TimeLimit, requested.WarningSignal
 	spec.BeginTime, spec.Deadline, spec.After, spec.PublishedLogs = requested.BeginTime, requested.Deadline, requested.After, requested.PublishedLogs
 	spec.StackLimitBytes, spec.CoreLimitBytes, spec.Umask = requested.StackLimitBytes, requested.CoreLimitBytes, requested.Umask
-	spec.ForwardStdin, spec.LogFiles = true, nil
+	spec.Constraint, spec.ForwardStdin, spec.LogFiles = requested.Constraint, true, nil
 	for _, dependency := range spec.GetAfter() {
 		dependency.IsOrderOnly = true
 	}

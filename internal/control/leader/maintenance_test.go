@@ -87,6 +87,17 @@ func TestClusterWithoutLabelsDropsOnlySlurmConstraints(t *testing.T) {
 	h.expectRefusal(err, codes.ResourceExhausted, "labels: none")
 }
 
+func TestChildJobHasItsOwnConstraint(t *testing.T) {
+	for parentConstraint, expected := range map[string]string{"": "fast", "fast": ""} {
+		h := newRackHarness(t)
+		child, err := h.callForJob(h.run(constrain(newSlurmSpec(), parentConstraint)), newSubmitCall(constrain(newSlurmSpec(), expected)))
+		h.check(err)
+		if actual := child.GetSpec().GetConstraint(); actual != expected {
+			t.Errorf("the child's constraint is %q, expected %q", actual, expected)
+		}
+	}
+}
+
 func TestConstraintHoldsThroughMovesRestartsAndPreemption(t *testing.T) {
 	h := newRackHarness(t)
 	job := h.run(constrain(newSpec(4), "fast"))
