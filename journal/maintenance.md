@@ -63,4 +63,7 @@ Twenty runs of the tests under load found two more:
 Clients forget no address, because an announcement may come from an old disk. They wait only for the announced ones, and use the others once those have connected.
 Waiting for all would have cost up to 1.5 s in a failover for each removed manager whose machine is off.
 
-Limits: a manager with an empty disk whose `peers` lists only itself founds a new cluster, as a single manager always has. A host or client that misses the replacement of all managers needs new addresses.
+A review started the first of three managers with an empty disk, its authority and `peers` of only itself. It founded a new cluster. Both agents exited on its cluster ID, although the other two managers
+had a quorum, and `gang status` found no job. That start is now refused without `init`. Letting agents skip such a manager was not built: clients and coordinators would still get its answers.
+
+Limits: a manager with an empty disk and no `peers` founds a new cluster, as a single manager always has. A host or client that misses the replacement of all managers needs new addresses.

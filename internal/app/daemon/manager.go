@@ -141,6 +141,11 @@ func (m Manager) parsePeers() (map[string]string, error) {
 func (m Manager) openAuthority(peers map[string]string) (*pki.Authority, error) {
 	directory := GetAuthorityDirectory(m.DataDirectory, m.AuthorityDirectory)
 	authority, err := pki.LoadAuthority(directory)
+	// Agents would exit on meeting the new cluster, and clients would find no jobs in it.
+	if err == nil && len(peers) == 1 && !m.CreatesAuthority && manager.HasNoRecords(m.DataDirectory) {
+		return nil, fmt.Errorf("%s holds no records of the cluster whose authority is in %s, and peers names no other manager: "+
+			"list every manager in peers, or use `gang restore`, or start a new cluster with --init", m.DataDirectory, directory)
+	}
 	if errors.Is(err, fs.ErrNotExist) && (m.AuthorityDirectory == "" || m.CreatesAuthority) {
 		if !m.CreatesAuthority && (len(peers) > 1 || len(m.EtcdEndpoints) > 0) {
 			return nil, fmt.Errorf("%s holds no authority: start a new cluster's first manager with --init, and copy that directory from it to the others", directory)

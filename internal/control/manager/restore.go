@@ -36,6 +36,15 @@ func StageBackup(dataDirectory string, contents *statepb.Backup) error {
 	return backup.WriteFile(filepath.Join(dataDirectory, stagedBackupName), contents)
 }
 
+// HasNoRecords reports whether dataDirectory is known to hold neither an etcd member nor a staged backup.
+func HasNoRecords(dataDirectory string) bool {
+	isMissing := func(name string) bool {
+		_, err := os.Stat(filepath.Join(dataDirectory, name))
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	return isMissing(filepath.Join(etcdDirectoryName, "member")) && isMissing(stagedBackupName)
+}
+
 // loadRecords first imports the staged backup, if there is one and etcd holds no cluster.
 func (m *manager) loadRecords(term *state.Term) (*statepb.Snapshot, error) {
 	snapshot, err := term.Load()
