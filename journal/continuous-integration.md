@@ -84,12 +84,18 @@ start of each goroutine and each function with a context: 1,861 sites, of which 
 | The last message of a failing job never arrived, and the test waited without a deadline | The product. The job directory counted a snapshot as publishable once it was written. The rank's exit then aborted that cut, and no other was demanded | The host tells the directory of each cut that has not committed | 3 of 37 under contention | 0 of 32 |
 | The same | The product. A rank's exit was published before the VM counted as exited, and a `Stop` in between discarded its unsent bytes | One lock covers both | 1 of 30 with random delays; 6 of 6 with 400 ms at that line | 0 of 12 with the 400 ms |
 | The same in a VM of several ranks, found by reading | The product. The VM outlives its failed rank, so the kill discarded all unsent bytes | The relays go on, and reset the connections that only the kill closes | 2 of 2 | 0 of 60 with random delays |
-| "direct writes store zeros" was not caught | The test. If the stream to the replica lacked a batch, the broken build read its own zeros, aborted the cut and restarted from the input. The scenario ignored the failed request, so the power loss found no checkpoint | A scenario waits for a confirmed checkpoint | 3 of 20 under contention | 0 of 8 |
+| "direct writes store zeros" was not caught | The test. If the stream to the replica lacked a batch, the broken build read its own zeros, aborted the cut and restarted from the input. The scenario ignored the failed request, so the power loss found no checkpoint | A scenario waits for a confirmed checkpoint | 3 of 20 under contention | 0 of 8 under contention; 0 of 66 with three copies on 4 CPUs |
 | The unmodified build "restarted with no fault" after a power loss | The test. The fault ended before the nodes were started, and their start and an election had to fit into the 5 s that are allowed for detection. The campaign had the same two faults | Such a fault lasts until a leader has all hosts | 1 of 6, at a load average of 345 | 0 of 10 |
 
 Wrong guesses for the missed defect were a job that ends before its fault, and a save of the urgent class, which uses no direct writes. The first was possible for every scenario, however.
 So were a periodic cut just before a restart, a hold during the 300 ms in which the directory had to change, a disk that was filled only after the cut, and a 600 ms timeout that missed an 800 ms pause.
 The job now waits at gates, at known steps and with messages in flight, and each scenario waits for the event that it needs.
+
+The other broken builds needed no change. Those of the simulation are now judged by exactly the first five failed schedules, and all 32 were caught. The three of `vm/memory` were caught in 174 of 174
+runs, and the three of `jobfs` in 7 of 7. With the random delays, `test/launch`, `steps`, `operations`, `isolation`, `compatibility` and `programs` passed their one or two runs.
+
+Tests do not survive a launch of thousands of ranks on the same machine, even on other CPUs. Those ranks queue for the kernel's global `rtnl` lock and use up its process IDs, so that the start of any VM or MPI
+program takes 45 s or fails. `TestCampaign` once exceeded its 90 s for a recovery at a load average of 546, with freezes of 15 s on all hosts at once. That was probably the same, but no stacks were taken.
 
 Each wait of `testcluster` has a deadline of 10 minutes, which `GANG_TEST_WAIT_TIMEOUT` shortens. A failed test prints the unfinished jobs, the last events and the end of each log, and after a
 timeout it keeps the nodes' stacks. A cluster also reports 30 s before its package's timeout, which covers all other waits.
