@@ -59,3 +59,5 @@ None of the fixes has run at this size. The next run needs 27 GiB of disk for ea
    That should also explain the slow quiet steps of the first run.
 
 ## The second full run
+
+The question for the third run: with slow replicas redirected, does the first full checkpoint commit, and does the job recover from it and end with plain MPI's output?
