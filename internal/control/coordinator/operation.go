@@ -57,6 +57,8 @@ type operation struct {
 	reportUptimes map[string]time.Duration
 	// redirectedImages is by rank.
 	redirectedImages map[int]redirectedImage
+	// slowReplicas are the former replica hosts of those images.
+	slowReplicas []string
 }
 
 func (o *operation) getOperation() *operation { return o }

@@ -85,6 +85,7 @@ func (c *Coordinator) redirectSlowWriters() {
 		restartSeconds := typical.duration.Seconds() * max(1, savedBytes[host]/typical.storedBytes)
 		if remainingSeconds > max(redirectionGainFactor*restartSeconds, minRedirectionDelay.Seconds()) {
 			c.requestOtherReplicas(t, host, fraction)
+			return // The next plan must count this one's copies.
 		}
 	}
 }
@@ -92,7 +93,8 @@ func (c *Coordinator) redirectSlowWriters() {
 func (c *Coordinator) requestOtherReplicas(t *cut, writer string, fraction float64) {
 	c.redirectionTimes[writer] = c.now
 	current, request := t.step, c.newPlanRequest()
-	request.AvoidHosts = append(request.AvoidHosts, current.replicas[writer]...)
+	t.slowReplicas = append(t.slowReplicas, current.replicas[writer]...)
+	request.AvoidHosts = append(request.AvoidHosts, t.slowReplicas...)
 	c.callLeader(request, func(reply Reply) {
 		plan, _ := reply.Message.(*gangpb.CheckpointPlan)
 		if reply.Err != nil || c.cut != t || t.step != current || current.results[current.indexes[writer]] != nil || t.placementOperation != c.placementOperation {

@@ -89,10 +89,10 @@ func (c *Cluster) SelectReplicas(requests []ReplicaRequest) []*Host {
 	for _, group := range groups {
 		group.host = c.selectGroupReplica(group.ReplicaRequest, group.imageCount)
 	}
-	// The host with the fewest copies may be the source of the last requests. It then takes earlier ones,
-	// because the disk of another host has no space for more than its share.
+	// A host that seemed free may be preferred by later requests, and the host with the fewest copies may be the source
+	// of the last ones. Earlier requests then select again, because the disk of another host has no space for more than its share.
 	for _, group := range groups {
-		if previous := group.host; previous != nil && len(group.PreferredHosts) == 0 {
+		if previous := group.host; previous != nil && c.findPreferredReplica(group.ReplicaRequest) == nil {
 			previous.ReplicaCount -= group.imageCount
 			if other := c.selectGroupReplica(group.ReplicaRequest, group.imageCount); other.ReplicaCount < previous.ReplicaCount+group.imageCount {
 				group.host = other

@@ -29,6 +29,25 @@ func TestEachHostGetsAsManyReplicasAsItHasRanks(t *testing.T) {
 	})
 }
 
+func TestImagesOfAvoidedReplicasGoToHostsWithoutCopies(t *testing.T) {
+	const sourceCount, spareCount = 20, 3
+	hosts := make([]Host, sourceCount+spareCount)
+	var requests []ReplicaRequest
+	for index := range hosts {
+		hosts[index].Name = fmt.Sprint("host-", index)
+	}
+	for index := range sourceCount {
+		requests = append(requests, ReplicaRequest{
+			ExcludedHosts: []string{hosts[index].Name}, PreferredHosts: []string{hosts[(index+1)%sourceCount].Name}, AvoidHosts: []string{"host-1", "host-2", "host-3"},
+		})
+	}
+	for index, host := range NewCluster(hosts).SelectReplicas(requests) {
+		if host.ReplicaCount != 1 {
+			t.Errorf("image %d has the replica %s with %d copies, expected 1", index, host.Name, host.ReplicaCount)
+		}
+	}
+}
+
 func TestHostSendsItsImagesToFewHostsAlsoAfterTheLossOfOne(t *testing.T) {
 	const hostCount, ranksPerHost = 200, 128
 	const groupSize = ranksPerHost/maxReplicaHostCount + 1
