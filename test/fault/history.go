@@ -130,6 +130,8 @@ type Fault struct {
 	DestroysCopies bool `json:"destroys_copies,omitempty"`
 	// IsLossless marks a planned operation, which may restart jobs but must undo no step.
 	IsLossless bool `json:"is_lossless,omitempty"`
+	// CanceledJob is the job that was canceled and resumed, or 0.
+	CanceledJob int `json:"canceled_job,omitempty"`
 	// IsLatent marks damage to stored blocks, which stays until something reads them.
 	IsLatent bool `json:"is_latent,omitempty"`
 	// IsMissed marks an attempt that did not reach the step of its fault. Hosts has those that it disturbed on the way.

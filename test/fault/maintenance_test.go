@@ -181,6 +181,7 @@ func (i *injection) crashDuringCancellation() {
 }
 
 func (i *injection) cancelAndResume(number int, job *gangpb.Job) {
+	i.record.Fault.CanceledJob = number
 	i.workload.ResumeAfterCancellation(number)
 	i.record.Fault.IsMissed = i.runGang("cancel", job.Id) != nil
 	requireSuccess(i.t, waitUntil("the resumption of "+job.Spec.Name, func() bool {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -96,17 +97,26 @@ func (w *Workload) ServeMessages(listener net.Listener) {
 }
 
 // checkProducts requires that data precedes its marker and its message, that neither ever changes, and that
-// every odd phase is announced.
+// every odd phase is announced. A resume may undo a product that only the output of the canceled job had.
 func (c *checker) checkProducts(job *jobHistory) {
-	digests, isAnnounced := map[int]string{}, map[int]bool{}
+	digests, isAnnounced, mayBeUndone := map[int]string{}, map[int]bool{}, map[int]bool{}
 	for _, record := range job.products {
 		product := record.Product
 		if product.Source == SourceEnd && (job.exit == nil || job.exit.Code != 0) {
 			continue
 		}
 		c.ProductCounts[product.Source]++
+		if mayBeUndone[product.Phase] && !isAnnounced[product.Phase] && product.Announced != digests[product.Phase] {
+			delete(digests, product.Phase)
+			if product.Announced == "" && product.Source == SourceDirectory {
+				continue
+			}
+		}
 		if _, isKnown := digests[product.Phase]; !isKnown {
 			digests[product.Phase] = product.Announced
+			mayBeUndone[product.Phase] = slices.ContainsFunc(c.faults, func(fault Record) bool {
+				return fault.Fault.CanceledJob == job.number && fault.Time <= record.Time && record.Time <= fault.Fault.EndTime
+			})
 		}
 		if product.Announced == "" || product.Actual != product.Announced || product.Announced != digests[product.Phase] {
 			c.addViolation(PromisePublication, "job %d has the product %+v at %v, expected the digest %q", job.number, *product, record.Time, digests[product.Phase])
