@@ -1171,9 +1171,12 @@ type PlanCheckpointRequest struct {
 	// If not 0, the newest operation whose save was aborted. The leader commits none up to it afterward.
 	AbortedOperation uint64 `protobuf:"varint,20,opt,name=aborted_operation,json=abortedOperation" json:"aborted_operation,omitempty"`
 	// A cut has found a disk full since the last commit.
-	WasDiskFull   bool `protobuf:"varint,21,opt,name=was_disk_full,json=wasDiskFull" json:"was_disk_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WasDiskFull bool `protobuf:"varint,21,opt,name=was_disk_full,json=wasDiskFull" json:"was_disk_full,omitempty"`
+	// If not 0, the plan is for a running save, and changes nothing. A replica host is empty unless it has that much
+	// free space and is not avoided.
+	ReplacementFreeBytes uint64 `protobuf:"varint,22,opt,name=replacement_free_bytes,json=replacementFreeBytes" json:"replacement_free_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PlanCheckpointRequest) Reset() {
@@ -1253,6 +1256,13 @@ func (x *PlanCheckpointRequest) GetWasDiskFull() bool {
 		return x.WasDiskFull
 	}
 	return false
+}
+
+func (x *PlanCheckpointRequest) GetReplacementFreeBytes() uint64 {
+	if x != nil {
+		return x.ReplacementFreeBytes
+	}
+	return 0
 }
 
 type CheckpointPlan struct {
@@ -2509,7 +2519,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\vimage_bytes\x18\x05 \x01(\x04R\n" +
 	"imageBytes\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xce\x02\n" +
+	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\x84\x03\n" +
 	"\x15PlanCheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12F\n" +
@@ -2518,7 +2528,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"avoidHosts\x12\x19\n" +
 	"\bcan_wait\x18\x05 \x01(\bR\acanWait\x12+\n" +
 	"\x11aborted_operation\x18\x14 \x01(\x04R\x10abortedOperation\x12\"\n" +
-	"\rwas_disk_full\x18\x15 \x01(\bR\vwasDiskFull\"\xad\x02\n" +
+	"\rwas_disk_full\x18\x15 \x01(\bR\vwasDiskFull\x124\n" +
+	"\x16replacement_free_bytes\x18\x16 \x01(\x04R\x14replacementFreeBytes\"\xad\x02\n" +
 	"\x0eCheckpointPlan\x12/\n" +
 	"\x05delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12#\n" +
 	"\rrank_replicas\x18\x02 \x03(\tR\frankReplicas\x12+\n" +

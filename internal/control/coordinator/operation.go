@@ -57,8 +57,8 @@ type operation struct {
 	reportUptimes map[string]time.Duration
 	// redirectedImages is by rank.
 	redirectedImages map[int]redirectedImage
-	// slowReplicas are the former replica hosts of those images.
-	slowReplicas []string
+	// unusableReplicas take no redirected image: they are slow, or have got one.
+	unusableReplicas []string
 }
 
 func (o *operation) getOperation() *operation { return o }

@@ -17,6 +17,9 @@ const (
 	minRedirectionDelay = 10 * time.Second
 	// redirectionGainFactor is the margin for the case that the writer itself is slow.
 	redirectionGainFactor = 2
+	// redirectionSpaceFactor times a host's images must be free on a new replica host, which still writes its own
+	// images and its share of copies.
+	redirectionSpaceFactor = 3
 	// redirectionPeriod is the least time between two redirections of one writer. Each sends its images whole.
 	redirectionPeriod = time.Hour
 )
@@ -82,19 +85,20 @@ func (c *Coordinator) redirectSlowWriters() {
 			continue
 		}
 		remainingSeconds := elapsed.Seconds() * (1/fraction - 1)
-		restartSeconds := typical.duration.Seconds() * max(1, savedBytes[host]/typical.storedBytes)
+		imageBytes := max(savedBytes[host], typical.storedBytes)
+		restartSeconds := typical.duration.Seconds() * imageBytes / typical.storedBytes
 		if remainingSeconds > max(redirectionGainFactor*restartSeconds, minRedirectionDelay.Seconds()) {
-			c.requestOtherReplicas(t, host, fraction)
-			return // The next plan must count this one's copies.
+			c.requestOtherReplicas(t, host, fraction, imageBytes)
+			return // The next request avoids the hosts that this one gets.
 		}
 	}
 }
 
-func (c *Coordinator) requestOtherReplicas(t *cut, writer string, fraction float64) {
+func (c *Coordinator) requestOtherReplicas(t *cut, writer string, fraction, imageBytes float64) {
 	c.redirectionTimes[writer] = c.now
 	current, request := t.step, c.newPlanRequest()
-	t.slowReplicas = append(t.slowReplicas, current.replicas[writer]...)
-	request.AvoidHosts = append(request.AvoidHosts, t.slowReplicas...)
+	t.unusableReplicas = append(t.unusableReplicas, current.replicas[writer]...)
+	request.AvoidHosts, request.ReplacementFreeBytes = append(request.AvoidHosts, t.unusableReplicas...), uint64(redirectionSpaceFactor*imageBytes)
 	c.callLeader(request, func(reply Reply) {
 		plan, _ := reply.Message.(*gangpb.CheckpointPlan)
 		if reply.Err != nil || c.cut != t || t.step != current || current.results[current.indexes[writer]] != nil || t.placementOperation != c.placementOperation {
@@ -102,9 +106,9 @@ func (c *Coordinator) requestOtherReplicas(t *cut, writer string, fraction float
 		}
 		step := &workerpb.Redirect{Operation: t.number, Replicas: map[uint32]string{}, Addresses: map[string]string{}}
 		for rank, replica := range plan.RankReplicas {
-			// The leader names an avoided host if it has no other, and the writer if it has just recorded a move of the rank.
-			if c.job.Ranks[rank].Host == writer && replica != writer && !slices.Contains(request.AvoidHosts, replica) {
-				current.replicas[writer] = append(current.replicas[writer], replica)
+			// The leader names the writer if it has just recorded a move of the rank.
+			if c.job.Ranks[rank].Host == writer && replica != writer && replica != "" && !slices.Contains(request.AvoidHosts, replica) {
+				current.replicas[writer], t.unusableReplicas = append(current.replicas[writer], replica), append(t.unusableReplicas, replica)
 				step.Replicas[uint32(rank)], step.Addresses[replica] = replica, plan.Addresses[replica].GetControl()
 				t.redirectedImages[rank], c.job.Addresses[replica] = redirectedImage{writer, replica}, plan.Addresses[replica]
 			}
