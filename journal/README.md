@@ -26,6 +26,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [store-replication](store-replication.md): Replication of images
 - [background-transfers](background-transfers.md): Saving without slowing the job's messages
 - [save-rate](save-rate.md): Why saves left the link idle
+- [slow-replicas](slow-replicas.md): A slow path to a replica host
 - [save-cost](save-cost.md): The CPU time of a save
 
 ## Stragglers and moves
@@ -132,6 +133,7 @@ Each file records one decision: the problem, the options with their figures, and
 
 - [local-cluster](local-cluster.md): What `gang up` and `gang down` must guarantee
 - [first-installation](first-installation.md): A first installation from the package
+- [maintenance](maintenance.md): Constraints, scheduled drains, and changing the managers
 - [agent-stop](agent-stop.md): Stopping an agent without losing work
 - [restore-and-upgrade](restore-and-upgrade.md): Restoring the managers, and upgrading hosts
 - [revocation](revocation.md): Revoking credentials

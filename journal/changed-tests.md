@@ -155,3 +155,15 @@ A sixth pass (model-labelled) read the changes from f933ef9f to a0890b84, and ra
 | The fault checker's disk limit, the stepper, the simulation | Parameters and options for new workloads | As strict: the defaults, seeds and limits are the old ones |
 | `test/outbound`, `testcluster`, `guards/chain-input-exhausts-agent-memory`, the dashboard's narrow screens | Each wait has a timeout; shared functions | As strict. A wait that times out now fails the package |
 | `TestRefusalsNameTheCause`, `TestUnpublishedVersionStaysTheJobs`, the scheduler's tests, three reproducers in `directory` | Follow `scontrol requeue` and new signatures; are no longer expected to fail | As strict, or stricter |
+
+A seventh pass (model-labelled) read the changes from a0890b84 to 86377d15, and ran no test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The fault observer | Exempts the commodity zone only in rounds with batch jobs | Repairs the sixth pass's finding for every earlier round |
+| The fault checker's products (f3e38ade) | A resume may undo a product that was first seen during the cancellation, unless a message announced it | The old check contradicted a [documented limit](../docs/publication.md#limits). **Looser than that limit**: it also exempts a product that a checkpoint published within that time, and applies to MPI jobs, where only a batch job showed the case. Rounds without a cancellation are unchanged |
+| `TestAudit`, which CI does not run | Large ranks make 480 steps instead of 720, and lose the kinds "agent crash" and "holder destroyed". A checkpoint precedes every third fault, where an operation followed every second | The same checks. **The workload changed**: no move or restart has to succeed after a fault, and no large image loses its holder's disk |
+| `TestRandomResumesFollowTheHostsRenames` | Transfers can crash, and odd seeds publish | The same assertions. **The workload changed**: the seeds give other schedules, and a third of the transfers complete, instead of three quarters |
+| The fault workload | Fetches a job's last status, which a paused manager can hide | As strict: it adds evidence |
+| `TestMergeEnvironment`, the exit codes of a launch | Moved to `guestprogram` | As strict |
+| The broken build "commit with one replica", the coordinator's scenarios, PMI's `get_maxes`, the harnesses of VMs and managers | Follow moved code and new fields | As strict |

@@ -173,3 +173,11 @@ in one run just before a384850, while other work loaded the links:
 | 4, in a save | No move, because the third was judged ineffective | | |
 
 In three such runs, none of eight moves cost more than 1.12 times its prediction, and four cost less than two thirds of it.
+
+## Batch jobs with serial submission
+
+By the method of [the newer runs](../docs/performance.md#start-rate-of-batch-jobs). The last four columns are CPU milliseconds for each job.
+
+| Version | Jobs a second | Submission, s | Agents | Their children | Manager | Clients |
+|---|---|---|---|---|---|---|
+| f933ef9f, one run | 22 | 17.6 | 60 | 43 | 29 | 17 |
