@@ -58,6 +58,77 @@ None of the fixes has run at this size. The next run needs 27 GiB of disk for ea
 2. At full size: does the job finish with plain MPI's output, and where does its time go? `bench/phases` records each machine's CPUs, link and disk, and each rank's time outside MPI.
    That should also explain the slow quiet steps of the first run.
 
+## On nine machines
+
+`night --shape full --ranks 6 --hosts 6 --spares 2 --duration 7m --episode-duration 90s --runs night:heavy --fail-during-save` at 2afc15d3, with links of 158 to 226 MiB/s. The job finished, and plain MPI confirmed the beginning of its output.
+Its disturbed ratio was 0.38: a failure in the second save rolled back 318 s, and load on all CPUs of a host cost 113 s although that rank moved. Four other moves were aborted.
+A host with two images had 3 GB left at the end of a save. One with three filled its disk, which aborted that cut. I went on, because only a host that had returned from a failure had three.
+
 ## The second full run
 
-The question for the third run: with slow replicas redirected, does the first full checkpoint commit, and does the job recover from it and end with plain MPI's output?
+`night --shape full --duration 6m --episode-duration 90s --runs night:heavy --fail-during-save` at 2afc15d3, on 262 machines of 4 cores, 16 GiB and 23.7 GiB of free disk, with `bench/phases`. The flags of `gang` were the defaults, and I requested
+the second checkpoint by hand. With all hosts at once, the median link carried 163 MiB/s and the slowest 31; the median disk wrote 4,067 MiB/s. The machines' speeds differ by a factor of two or more.
+
+**The job did not finish, and its output is not verified.** It needed 615 steps, which plain MPI would take 394 s for on these machines: 34 s to touch its memory, and 0.586 s a step. After 565 s it had 591. Then it was held, a host failed, and it was back at its start.
+
+### Where the time goes
+
+Times are in seconds from the start of a phase. The limit is the necessary bytes at the median link's rate, or the round trips of 2 ms. The shares are means over the hosts until 90% had finished.
+A host *waits* before it has the command and after its own end. CPU time is in cores, of 4, and most of *other* is the tunnel.
+
+| Phase | Limit | Half | 90% | Last | Waiting | CPU: ranks, gang, other, stolen | Link busy | Disk busy | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|
+| Build the VMs | 0.002 | 0.57 | 0.61 | 0.66 | 24% | 0.01, 0.07, 0.16, 0.16 | 0% | 1% | No tail |
+| Start the ranks | 0.002 | 0.11 | 0.16 | 0.51 | 53% | 0.01, 0.08, 0.16, 0.16 | 0% | 1% | A slower machine: 1.2 cores stolen |
+| First cut, freeze | 0.002 | 0.18 | 0.24 | 0.44 | 71% | 0.13, 0.25, 0.28, 0.33 | 0% | 0% | 2.0 cores stolen |
+| First cut, capture | 0.002 | 0.16 | 0.29 | 0.46 | 49% | 0.16, 0.28, 0.30, 0.34 | 1% | 1% | 2.3 cores stolen |
+| First cut, save of 696 MiB in all | 0.02 | 0.27 | 0.47 | 1.70 | 44% | 0.54, 0.36, 0.34, 0.37 | 1% | 1% | More work: the coordinator also saves the job directory |
+| **Second cut, presave of 4.5 GiB a host** | 28 | 79 | 104 | **473** | 21% | 0.86, 0.44, 0.61, 0.27 | 37% | 6% | A slower machine: its replica host, to which it could send 17 MiB/s |
+| Second cut, freeze | 0.002 | 0.47 | 0.79 | 2.90 | 42% | 0.00, 0.71, 0.24, 0.22 | 0% | 0% | Probably more work: its agent used 1.7 cores |
+| Restart from the first cut | 0.02 | 0.75 | 0.83 | 1.00 | 21% | 0.00, 0.32, 0.29, 0.26 | 0% | 64% | No tail |
+
+| A step, ms | Typical | Slowest 1% | Computing: the median rank, 90%, the slowest |
+|---|---|---|---|
+| Limit: the slowest rank, and 80 messages in sequence of 1 ms | 150 | | |
+| Plain MPI, quiet, 59 steps | 586 | 11,167, the first step | 29, 38, 70 |
+| `gang`, without a save, as `gang status` gave it | 744 | Lost with the rollback | |
+| `gang` during a presave, in the fourth run, 183 steps | 850 | 3,189 | 41, 51, 73 |
+
+- **A rank waits for messages in 95% of a step**, under plain MPI too. A message takes about 6.5 ms in these tunnels, so the step says more about the network than about `gang`. The difference between 586 and 744 ms is unexplained:
+  the runs did not alternate, and the agents used 0.14 cores.
+- **The save is all tail.** 78% of it passed between the 90% and the last host. That led to [redirecting slow writers](slow-replicas.md).
+- **Up to the 90%, a presave takes 2.8 times its limit.** It is paced to leave the link to the ranks, and it sent about 6.3 GB where 4.8 were needed. It takes memory for stable after 2 s, and this model needs 18 s for one sweep at these step times.
+- **The first cut is too early for large ranks.** It came 5 s after the launch, before they had touched their memory, and the next is due five minutes later. Until then a move has no second copy to read from.
+  The wait for growing memory, which the later runs had, did not help: with under 3 MiB a rank, they were probably still in `MPI_Init`.
+- Neither of two automatic moves finished. They ran for 36 and 37 s, until the noise ended and the host failed.
+
+## The third and fourth run
+
+The question: with slow writers redirected, does the first full checkpoint commit, and does the job recover from it and end with plain MPI's output? **Neither run got that far.** They shared 262 machines, with median links of 152 and 137 MiB/s.
+The fourth had no noise, an interval of 4 minutes, and no rank on the three slowest machines of the third.
+
+| Phase, s | Run | Half | 90% | Last | Waiting | CPU: ranks, gang, other, stolen | Link busy | Disk busy |
+|---|---|---|---|---|---|---|---|---|
+| Presave | Second | 79 | 104 | 473 | 21% | 0.86, 0.44, 0.61, 0.27 | 37% | 6% |
+| | Third, 3ff07454 | 100 | 123 | 308 | 20% | 0.81, 0.53, 0.60, 0.38 | 36% | 8% |
+| | Fourth, a0d017ee | 82 | 117 | 236 | 28% | 0.76, 0.57, 0.62, 0.46 | 45% | 11% |
+| The freeze after it | Third | 6.1 | 9.0 | 17.8 | 34% | 0.02, 1.04, 0.29, 0.42 | 0% | 17% |
+| | Fourth | 1.4 | 5.5 | 17.9 | 65% | 0.00, 0.82, 0.27, 0.44 | 0% | 4% |
+
+The last hosts had 1.8 to 2.1 of their 4 cores stolen. In the fourth run a host fell silent by itself for 14 s, and the job went on without a restart.
+
+- **The redirections filled disks.** These disks hold two images and their changes, and a redirected image was a third. That aborted the cut once in the third run and twice in the fourth. The space check had used the size of the first, empty checkpoint.
+- **One full disk discards the second copies of all 256 hosts**, since an aborted cut releases its pins. Each abort cost over two minutes.
+- **I ended the third run by mistake.** I stopped one rank with SIGSTOP, so that the job would outlast its save, and a stopped main process cannot be saved.
+- I gave the machines back when the rest of the budget could no longer cover plain MPI's run. All runs on this page since the first used about 780 core-hours.
+
+## What stands in the way
+
+| Obstacle | Measurement | Next step |
+|---|---|---|
+| The slowest machine bounds each phase, and redirection cures only a slow receiver | The last host takes 2.9 to 3.1 times the median, against 6.0 before | Move the rank off a host whose CPUs are stolen, before its save |
+| An abort discards all copies | 125 s of sending were lost to one disk | Redirect on a replica's disk fault too |
+| The presave misjudges slow sweeps | 1.3 times the bytes, and probably the pause of 18 s | Observe for one sweep, as prestaging does |
+| No full-size run has verified output | Four attempts | Disks of 32 GiB, or one spare host for every 15; a job of 20 minutes; about 1,000 core-hours with plain MPI's run |
+
+The space check of 86377d15 has not run at this size.

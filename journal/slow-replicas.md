@@ -29,3 +29,25 @@ Each has a script in the coordinator's `testdata/slow_replica`. None could commi
 | A host's first report of a save has no byte count, because its sampling timed out | All bytes since its store opened counted as this save's, so healthy hosts looked slow and sent whole images | Such a report is ignored |
 | The leader has recorded a move that the coordinator has yet to learn of, or has no host that is not avoided | The writer was redirected to itself, or to a host that had just failed a save | It keeps its replica host |
 | The new replica host's disk hangs | The next attempt avoided only the old one, and a second timeout restarts the job | It avoids both |
+
+## What it gains
+
+`night --runs idle --ranks 5 --hosts 5 --spares 0 --rank-mib 256 --dirty-percent 40 --shared-link none --link 400mbit --slow-link 30mbit --interval 10m`, on a busy machine, in alternating runs:
+
+| First save, s | Runs |
+|---|---|
+| 2afc15d3 | 81.8, 81.4, 81.4 |
+| With redirection | 18.7, 18.2, 18.6 |
+
+A save without a slow host took 9 s. In that test the slow host was redirected as well, needlessly, because its acknowledgments share the slow link.
+
+At full size, ten writers were redirected in two presaves. They finished after 132 to 308 s, where their progress had projected 220 to 330 s. Two gained nothing or lost, so their own machines were the slow end.
+The last host took 3.1 and 2.9 times the median, against 6.0 without redirection, on other machines.
+
+## What went wrong
+
+- **It made the full runs worse.** The new replica host was chosen by its number of copies, and got a third image on a disk for two. A full disk aborts the whole cut. Three causes added up: concurrent requests got the same host;
+  an image whose preferred host was avoided chose before the later images were counted; and the space check used the previous checkpoint's size. Now the leader offers only a host with three times the images' size free, the request changes nothing in its state,
+  and a host takes one writer's images in a cut. On such disks, most slow writers therefore stay slow.
+- A review found three more: a first report without a byte count made healthy hosts look slow; a writer could be redirected to itself during a move; and a timeout of the save did not avoid the new host.
+- The simulation reports no progress, so it never redirects. Scenarios of the coordinator and a test of the worker cover the protocol.
