@@ -119,23 +119,15 @@ func (j *Job) fetchPeerSendQueues(ctx context.Context, streams []stream) ([]*vne
 	group.SetLimit(j.getParallelCallCount())
 	for location, indexes := range indexesByLocation {
 		group.Go(func() error {
-			for len(indexes) > 0 {
-				request := &vnetpb.SendQueueRequest{}
-				for _, i := range indexes {
-					request.Entries = append(request.Entries, &vnetpb.SendQueueRequest_Entry{Rank: uint32(streams[i].peerRank), End: streams[i].end.getPeer().encode()})
-				}
-				response, err := j.query(ctx, location, &vnetpb.Request{Kind: &vnetpb.Request_SendQueues{SendQueues: request}})
-				if err != nil {
-					return fmt.Errorf("%w: %w", ErrTransient, err)
-				}
-				if count := len(response.SendQueues); count == 0 || count > len(indexes) {
-					return fmt.Errorf("host %s returned %d of %d send queues (%s): %w", location.Host, count, len(indexes), response.Status, ErrTransient)
-				}
-				for _, queue := range response.SendQueues {
-					queues[indexes[0]], indexes = queue, indexes[1:]
-				}
+			var entries sendQueueEntries
+			for _, i := range indexes {
+				entries = append(entries, &vnetpb.SendQueueRequest_Entry{Rank: uint32(streams[i].peerRank), End: streams[i].end.getPeer().encode()})
 			}
-			return nil
+			fetched, err := j.getSendQueueBatcher(location).fetchQueues(ctx, entries)
+			for position, queue := range fetched {
+				queues[indexes[position]] = queue
+			}
+			return err
 		})
 	}
 	return queues, group.Wait()

@@ -55,8 +55,9 @@ type Job struct {
 	silentSince map[string]time.Duration // Uptimes by host name, for hosts whose latest probe failed.
 	dialedHosts map[string]bool          // The hosts to which this host has tried to open a stream.
 	// lastProbeTimes holds the hosts that have dialed this one, and so probe it, with the time of their latest request.
-	lastProbeTimes map[string]time.Time
-	streamError    error
+	lastProbeTimes    map[string]time.Time
+	sendQueueBatchers map[Location]*sendQueueBatcher
+	streamError       error
 }
 
 // OpenJob starts to serve an incarnation.
@@ -74,15 +75,16 @@ func (h *Host) OpenJob(config JobConfig) (*Job, error) {
 		return nil, fmt.Errorf("open the network of job %s: incarnation %d is already open", config.ID, config.Incarnation)
 	}
 	j := &Job{
-		host:           h,
-		config:         config,
-		pool:           newSessionPool(),
-		placement:      slices.Clone(config.Placement),
-		endpoints:      map[int]*Endpoint{},
-		silentSince:    map[string]time.Duration{},
-		clock:          liveness.NewClock(time.Now()),
-		dialedHosts:    map[string]bool{},
-		lastProbeTimes: map[string]time.Time{},
+		host:              h,
+		config:            config,
+		pool:              newSessionPool(),
+		placement:         slices.Clone(config.Placement),
+		endpoints:         map[int]*Endpoint{},
+		silentSince:       map[string]time.Duration{},
+		clock:             liveness.NewClock(time.Now()),
+		sendQueueBatchers: map[Location]*sendQueueBatcher{},
+		dialedHosts:       map[string]bool{},
+		lastProbeTimes:    map[string]time.Time{},
 	}
 	j.ctx, j.cancel = context.WithCancel(h.ctx)
 	h.jobs[key] = j
