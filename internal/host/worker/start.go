@@ -20,10 +20,6 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
-// maxPreparedRankCount bounds the VMs of one job that a host builds at once. Each load has its own workers and buffers, and
-// more images would evict each other's trees from the store's cache.
-const maxPreparedRankCount = 16
-
 func (j *job) prepareRanks(current *operation, description *gangpb.Job, times *gangpb.PrepareTimes) error {
 	startTime := time.Now()
 	keptPages := j.reapPredecessors(current.ctx, description)
@@ -41,7 +37,6 @@ func (j *job) prepareRanks(current *operation, description *gangpb.Job, times *g
 	}
 	j.hostFiles.SetSource(j.newCheckpointSource(description))
 	tasks, ctx := errgroup.WithContext(current.ctx)
-	tasks.SetLimit(maxPreparedRankCount)
 	for index, placement := range description.Ranks {
 		if placement.Host != j.config.Name {
 			continue
