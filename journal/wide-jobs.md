@@ -109,6 +109,16 @@ Times are from the start of each step, and those of `main` and `MPI_Init` from t
 - **Only 16 of 148 GB stayed in memory.** The benchmark reserved 30 of 31.4 GiB, which left 1.9 GiB of staging memory, and a partly filled chunk takes 2 MiB of that. It also made each cut presave. It now reserves 160 MiB for a rank.
 - **Capturing the streams mostly waited.** Each rank asked each of its peers' hosts separately, and all but two requests to a host opened a connection, during the pause.
 
+Two changes followed. Neither has run on separate machines. They were measured with 128 ranks of 30 MB on two hosts in network namespaces, on 4 CPUs, in three alternating pairs.
+Other work disturbed the last run with the changes, in which even a host with one rank took six times as long.
+
+| Change | Without | With | Verdict |
+|---|---|---|---|
+| A host merges its ranks' requests for send queues, with two in flight to each host: the step `Capture`, ms | 20 to 37 | 9 to 17; up to 31 in the disturbed run | Kept. Slow links should gain more, since it saves round trips |
+| A host builds at most 16 VMs of a job at once: `gang restart`, s | 5.2, 5.2, 6.5 | 5.2, 4.5, 11.4 | No gain shown, and each group would wait for a silent holder in turn. Removed by the commit "worker: build all VMs of a job at once again" |
+
+So the cache of nodes is probably not what slowed the loads. What stands in the way of the restart's target is hosts that lose half their CPU time, and a load whose cost on those machines is not explained.
+
 ## 5,000 modelled hosts: attempted, and failed
 
 The same machines ran 125 racks of 40 agents. 4,960 hosts joined within 11 s of the election, and none failed in the next 4 minutes. All 40 hosts of one rack never joined, so no job was submitted.
