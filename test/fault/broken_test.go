@@ -94,6 +94,7 @@ var defects = []defect{
 	}, PromiseLostWork, func(c *cluster) { c.shapes[0].Interval = scenarioShape.Interval }},
 
 	{"job directory not rolled back", []mutation.Substitution{
+		{File: "internal/host/worker/cut.go", Old: `"slices"`, New: `"slices"; "time"`},
 		{File: "internal/host/worker/cut.go", Old: "replica := step.Plan.DirectoryReplica", New: `j.shared.directoryImages.discard()
 			// Each step adds about 100 bytes to the log.
 			for size, end := j.shared.log.GetSize()+2000, time.Now().Add(3*time.Second); !j.stopped && j.shared.log.GetSize() < size && time.Now().Before(end); {
