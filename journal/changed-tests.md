@@ -156,7 +156,7 @@ A sixth pass (model-labelled) read the changes from f933ef9f to a0890b84, and ra
 | `test/outbound`, `testcluster`, `guards/chain-input-exhausts-agent-memory`, the dashboard's narrow screens | Each wait has a timeout; shared functions | As strict. A wait that times out now fails the package |
 | `TestRefusalsNameTheCause`, `TestUnpublishedVersionStaysTheJobs`, the scheduler's tests, three reproducers in `directory` | Follow `scontrol requeue` and new signatures; are no longer expected to fail | As strict, or stricter |
 
-A seventh pass (model-labelled) read the changes from a0890b84 to 86377d15, and ran no test.
+A seventh pass (model-labelled) read the changes from a0890b84 to c342e9d3, and ran no test.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -166,4 +166,4 @@ A seventh pass (model-labelled) read the changes from a0890b84 to 86377d15, and 
 | `TestRandomResumesFollowTheHostsRenames` | Transfers can crash, and odd seeds publish | The same assertions. **The workload changed**: the seeds give other schedules, and a third of the transfers complete, instead of three quarters |
 | The fault workload | Fetches a job's last status, which a paused manager can hide | As strict: it adds evidence |
 | `TestMergeEnvironment`, the exit codes of a launch | Moved to `guestprogram` | As strict |
-| The broken build "commit with one replica", the coordinator's scenarios, PMI's `get_maxes`, the harnesses of VMs and managers | Follow moved code and new fields | As strict |
+| The broken builds "commit with one replica" and "job directory not rolled back", the coordinator's scenarios, PMI's `get_maxes`, the harnesses of VMs and managers | Follow moved code and new fields | As strict |
