@@ -167,3 +167,8 @@ A seventh pass (model-labelled) read the changes from a0890b84 to c342e9d3, and 
 | The fault workload | Fetches a job's last status, which a paused manager can hide | As strict: it adds evidence |
 | `TestMergeEnvironment`, the exit codes of a launch | Moved to `guestprogram` | As strict |
 | The broken builds "commit with one replica" and "job directory not rolled back", the coordinator's scenarios, PMI's `get_maxes`, the harnesses of VMs and managers | Follow moved code and new fields | As strict |
+| The broken build "commit with one replica", the coordinator's scenarios, PMI's `get_maxes`, the harnesses of VMs and managers | Follow moved code and new fields | As strict |
+
+## `--no-requeue`
+
+`TestJobWithNoRequeueFailsWithItsHost` and `slurm/requeue-starts-script-over` expected such a job to fail with its host. [That behavior was taken back](slurm-commands.md), and both now require that it survives. They still require the refusal of `scontrol requeue`.

@@ -47,7 +47,8 @@ Every replay then continues the same process with the same ID. That costs one ch
 The leader exchanges the numbers, redirects the dependents and cancels the previous run only once the new input is saved, so a client that dies leaves the job running. That is a step of `reconcile`,
 which marks the previous run last, so a new leader repeats it after any prefix of its changes.
 
-`--no-requeue` could have meant only that `scontrol requeue` is refused, since a restart from a checkpoint is no requeue. But users pass it so that no side effect is repeated, and a replay repeats outbound requests.
+`--no-requeue` only refuses `scontrol requeue`, since a restart from a checkpoint is no requeue. In 42cc44c8 it also failed the job with its host, because users may pass it so that no side effect is repeated.
+That was taken back: Nextflow always passes it, so its unchanged scripts would have lost all their work to a host failure, against the second promise.
 
 ## The directory of a log
 

@@ -36,7 +36,7 @@ type SlurmJob struct {
 	IsSingleton bool `protobuf:"varint,6,opt,name=is_singleton,json=isSingleton" json:"is_singleton,omitempty"`
 	// The job is suspended as soon as it is submitted.
 	IsHeld bool `protobuf:"varint,7,opt,name=is_held,json=isHeld" json:"is_held,omitempty"`
-	// The job fails instead of restarting after a fault, and cannot be requeued.
+	// The job cannot be requeued. It still continues from its checkpoint after a fault.
 	NoRequeue bool `protobuf:"varint,340,opt,name=no_requeue,json=noRequeue" json:"no_requeue,omitempty"`
 	// The ID of the job that this one repeats, with the same script and settings. Once this job's input is saved, it takes that
 	// job's number and dependents, and that job is canceled. In a request, all other fields of the spec are ignored.

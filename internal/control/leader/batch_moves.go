@@ -90,8 +90,6 @@ func (j *job) failsAtFault(cause *gangpb.Cause) bool {
 		return true // Its files are published, and no checkpoint of its ranks goes with them.
 	case cause.GetKind() == gangpb.CauseRootReplaced:
 		return false // Its host is sound, and only a restart gives the right result.
-	case spec.GetSlurm().GetNoRequeue():
-		return j.GetState() == stateRunning && cause.GetKind() != gangpb.CauseRequested
 	case spec.IsPinned():
 		return !spec.RestartsAfterFault() || cause.GetMissingPath() != ""
 	default:

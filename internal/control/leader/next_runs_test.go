@@ -41,7 +41,7 @@ func TestNextRunTakesTheNumberAndDependentsOfItsJob(t *testing.T) {
 	}
 }
 
-func TestJobWithNoRequeueFailsWithItsHost(t *testing.T) {
+func TestJobWithNoRequeueSurvivesItsHost(t *testing.T) {
 	h, spec := newHarness(t, 3), newSlurmSpec()
 	spec.Slurm.NoRequeue = true
 	job := h.run(spec)
@@ -49,5 +49,5 @@ func TestJobWithNoRequeueFailsWithItsHost(t *testing.T) {
 	h.expectRefusal(err, codes.FailedPrecondition, "--no-requeue")
 	h.crash(job.GetCoordinator())
 	h.advance(time.Second)
-	h.expectJob(job, "failed", 1, job.GetCoordinator())
+	h.expectJob(job, "recovering", 2, job.GetCoordinator())
 }
