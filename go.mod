@@ -2,6 +2,9 @@ module github.com/gang-cluster/gang
 
 go 1.26.8
 
+// It holds a Debian installation, whose /proc is mounted while it is being installed.
+ignore ./build
+
 require (
 	github.com/cockroachdb/datadriven v1.0.3
 	github.com/coreos/go-systemd/v22 v22.7.0
