@@ -76,6 +76,6 @@ in that profile a GB took 2 s, of which AES-GCM and TCP had a quarter each, copi
 
 ## Still open
 
-- A save goes on using the source's CPU time during a direct move.
-- A rank that has moved since its last checkpoint sends all its memory again, and its next checkpoint saves it whole.
+[goodput-under-noise.md](goodput-under-noise.md) continues with saves during a move, and with ranks that move twice.
+
 - A pre-copy starts even if it cannot end before the noise is expected to. On [slow links](full-size-job.md) none of four did. That was not repeated with the pre-copy from memory to memory.

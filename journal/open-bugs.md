@@ -32,7 +32,8 @@ These are in addition to the README's list. Most are known only from reading the
 | Faulty hosts | A job whose coordinator's disk has recovered from a stall can still roll back, because its saves are refused until the quarantine ends. A job rolls back if its ranks are blocked in a write to a faulty disk, or its files there are unreadable or exceed `staging_memory`. A job that has written over an eighth of the disk's reserve can get `ENOSPC` while a save fills the disk. A link that is slow only for small messages or single hosts is not found |
 | Saves | One full disk aborts a cut, and all hosts then send their second copies again. The first checkpoint of 256 large ranks came before they had filled their memory, and the pause of the next took 18 s: [measurements](full-size-job.md#what-stands-in-the-way). A redirected copy can be in its writer's rack |
 | Stalls | Not reported: ranks with spinning threads, and a step in which a rank waits in `MPI_Finalize`. A commit within 0.4 s of a stall's start counts as before it |
-| Reported goodput | Under heavy noise in `dense`, it was 0.02 to 0.05 below the measured one in three runs |
+| Reported goodput | In `dense`, it was 0.045 below the measured one in one of six runs under noise, and within 0.012 in the others |
+| Moves | A loss below 20% causes no move during a save, which lasted 50 s in one run. Ranks whose first checkpoint needs no presave send all their memory in a direct move until the second. On slow links, a direct move is prepared and then aborted. [The measurements](goodput-under-noise.md) |
 | Stragglers | None is found behind slow NFS. Jobs whose polling ranks share CPUs with the agents can be held with no fault |
 | MPICH 5.0.2 | Receives from `MPI_ANY_SOURCE` hang over UCX's TCP transport, also under `mpirun`. Ranks use OFI by default |
 
