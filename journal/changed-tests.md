@@ -172,3 +172,8 @@ A seventh pass (model-labelled) read the changes from a0890b84 to c342e9d3, and 
 ## `--no-requeue`
 
 `TestJobWithNoRequeueFailsWithItsHost` and `slurm/requeue-starts-script-over` expected such a job to fail with its host. [That behavior was taken back](slurm-commands.md), and both now require that it survives. They still require the refusal of `scontrol requeue`.
+
+## A broken build with two defects
+
+"cut with a plan from before a migration" removed two conditions at once. After other changes, its first five failing schedules all showed the other defect, a hang, so the expected violation was not among those reported.
+It is now two builds, each of which removes one condition and must show its own violation.

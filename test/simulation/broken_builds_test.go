@@ -72,8 +72,11 @@ var brokenBuilds = []brokenBuild{
 		{File: sequencerDirectory + "task.go", Old: " || slices.ContainsFunc(s.operations, (*operation).isOver)", New: ""},
 	}},
 	{"cut with a plan from before a migration", "P1: .* fewer than two hosts", []mutation.Substitution{
-		{File: coordinatorDirectory + "cut.go", Old: "case c.isSwitchingOver() || c.placementOperation != t.placementOperation:", New: "case false:"},
+		{File: coordinatorDirectory + "cut.go", Old: "case c.isSwitchingOver() || c.placementOperation != t.placementOperation:", New: "case c.isSwitchingOver():"},
 		{File: leaderDirectory + "commit.go", Old: "if slices.Index(hosts, holder.GetHost()) != index {", New: "if slices.Index(hosts, holder.GetHost()) > index {"},
+	}},
+	{"cut during a switchover", "liveness", []mutation.Substitution{
+		{File: coordinatorDirectory + "cut.go", Old: "case c.isSwitchingOver() || c.placementOperation != t.placementOperation:", New: "case c.placementOperation != t.placementOperation:"},
 	}},
 	{"resume the source after a committed migration", "P3: .* runs on", []mutation.Substitution{
 		{File: coordinatorDirectory + "migration.go", Old: "case m.phase >= migrationPlacing:", New: "case false:"},
