@@ -177,3 +177,8 @@ A seventh pass (model-labelled) read the changes from a0890b84 to c342e9d3, and 
 
 "cut with a plan from before a migration" removed two conditions at once. After other changes, its first five failing schedules all showed the other defect, a hang, so the expected violation was not among those reported.
 It is now two builds, each of which removes one condition and must show its own violation.
+
+## Timeouts of the emulated machines
+
+**Longer, although no run failed.** On a host whose emulation is about three times slower, the systemd test needed 303 s of a wait of 360 s, and 1,187 s of a boot's 1,800. The delegated guest took 401 s there, and 481 s at f933ef9f, against 151 s on the earlier host.
+These timeouts only end a hang: no check asserts a speed under emulation. The waits are now 900 s, from 270 and 360, and a boot has 3,000 s. The conditions that they wait for are unchanged.
