@@ -35,7 +35,7 @@ Under noise of 50%, the blackout runs at the link's rate: 4.84 GB in 4.1 s, and 
 
 | Variant | Transfer of 4.84 GB, s |
 |---|---|
-| Unchanged, in four runs, three of them partly under `perf` | 6.2, 6.4, 6.9; 8.6 on a fresh machine |
+| The same transfer code, in six runs, four of them partly under `perf` | 5.5, 6.2, 6.4, 6.9; 8.3 and 8.6 as the first run on a fresh machine |
 | 4 or 2 reads in flight for each rank, instead of 16 | 7.2; 7.8 |
 | Urgent frames bypass the pacer | 6.3 |
 | CUBIC instead of BBR | 7.6 |
