@@ -61,7 +61,7 @@ test-broken-simulation: ## Require that the simulation catches each deliberately
 test-broken-faults: setup ## Require that the fault tests catch each deliberately broken build; needs root
 	go test -json -count 1 -timeout 30m ./test/fault -run Broken -broken -parallel $$((($$(nproc) + 1) / 2)) | $(CHECK_SKIPS)
 
-audit: setup ## Check the promises under faults with a new seed, in about 10 minutes; needs root, 4 cores and 25 GB; takes AUDIT_FLAGS
+audit: setup ## Check the promises under faults with a new seed, in about 12 minutes; needs root, more than 4 cores, and 25 GB; takes AUDIT_FLAGS
 	go test -v -count 1 -timeout 20m ./test/fault -run Audit -audit 2m -parallel 3 -seed $$(($$(date +%s) % 1000000 * 100)) $(AUDIT_FLAGS)
 
 test-qemu: $(QEMU_TARGETS) ## Check cgroup v2 and the package under systemd, in emulated machines; needs root

@@ -182,3 +182,13 @@ It is now two builds, each of which removes one condition and must show its own 
 
 **Longer, although no run failed.** On a host whose emulation is about three times slower, the systemd test needed 303 s of a wait of 360 s, and 1,187 s of a boot's 1,800. The delegated guest took 401 s there, and 481 s at f933ef9f, against 151 s on the earlier host.
 These timeouts only end a hang: no check asserts a speed under emulation. The waits are now 900 s, from 270 and 360, and a boot has 3,000 s. The conditions that they wait for are unchanged.
+
+## Review of the last three changes
+
+The author of the audit (model-labelled) read them at 96aced3a, and ran none of these tests.
+
+| Change | Verdict |
+|---|---|
+| `--no-requeue` | As strict, for the changed behavior: both tests assert the new state exactly. The reproducer no longer shows a job that ends as `NODE_FAIL` |
+| The split broken build | Stricter: each condition must now be caught alone. The second build accepts any violation of liveness, not only its own |
+| The emulated machines | The conditions are the same. **Looser in time**: a stall of 5 to 15 minutes now passes |

@@ -1,9 +1,102 @@
-# Auditing the promises after the redesign
+# The independent check of each promise
+
+The check was written and run independently of the product's code (model-labelled). It records what clients send and get, and what `/proc`, the disks and a server outside
+the cluster see, while nodes fail. It then judges that record. [fault-testing.md](fault-testing.md) explains the recorder.
+
+```sh
+sudo make audit                                                         # all rounds, with a new seed
+sudo make audit AUDIT_FLAGS="-run 'Audit/wide' -seed 60090 -audit 4m"   # one round
+```
+
+## Rounds
+
+Each round has three managers and its own hosts, with a network namespace, a cgroup and an ext4 file system for each node. Random moves and checkpoints run throughout.
+
+| Round | Load | Faults |
+|---|---|---|
+| Changing memory | Ranks of 1,280 and 512 MiB, 90% rewritten every 2 s. Each page is verified before each rewrite. Half of the hosts need a presave, and half can prestage | A crash, power loss, pause, partition, full disk or hung disk of the source, destination, holder or coordinator, at a random time within a presave or prestaging, freeze, save, pre-copy round, switchover or rollback. Stopping agents and suspensions |
+| Stable memory | The same with 2,048 and 819 MiB, 25% rewritten | The same |
+| Wide | 102 ranks on 17 of 20 hosts | The campaign's 27 kinds |
+| Scripts | Job scripts with `mpirun` and `srun` steps: under `sbatch`, with `--publish`, attached, and as a batch job. A server reads each product that a message announces. Another script requeues itself and submits jobs | The 27 kinds, suspensions, and cancellations with a resume |
+| Scripts with outages | The same, with an eviction timeout of 8 s | Silent hosts and links, which return before or after the wait |
+| Batch | Three jobs of `gang batch --requeue`, beside an MPI job | The 27 kinds |
+| Maintenance | MPI, `sbatch` and batch jobs on three racks, two of them with a constraint | Rack drains with an eviction, after which the rack's disks are erased; stopping agents; preemptions; suspensions; cancellations. Each also with a crash of the leader or a host |
+| Limits and managers | Eight jobs under a limit of 6 CPUs and 2 batch jobs | All faults of managers, power losses, preemptions, and the replacement of a manager while any of them crashes |
+| Campaign | That of `TestCampaign` | The 27 kinds |
+
+## Promises
+
+The first five are the brief's and the README's. The others are the sections of [guarantees.md](../docs/guarantees.md).
+
+| Promise | What the record must show | Result |
+|---|---|---|
+| P1: two copies; a restart uses the newest checkpoint, never a mix | Two holders of each image in every status. No rank resumes below a confirmed checkpoint. Every page and message verifies | Held |
+| P2: at most one interval is lost | The running time of the lost steps, from `/proc` | Held |
+| P3: each message once, in order | The program verifies every word | Held |
+| P4: no overcommitment | Each host's VMs, counted every 10 ms | Held |
+| A straggler is found and moved within seconds, and a move costs less than its stall; snapshots are staggered | | Not checked. See [performance.md](../docs/performance.md) for the misses |
+| Limits hold, and usage is counted once | No list of jobs exceeds a limit. The final usage has each job once, and the sampled CPU-seconds within 3% | Held for one user. Groups and priority limits were not checked |
+| Files and standard output are rank state | Every file and each rank's output equal those under `mpirun` | Held |
+| The job directory is coherent | Ranks digest the files and records that others have written | Held for reads, writes, appends and renames |
+| A live base is current, and a replay does not see its own future | Scripts of `sbatch` rotate and remove files, through restarts and resumes | Held. Nobody else changed the directory |
+| The end of a job discards no saved work | A suspension, or an MPI job's cancellation, undoes no step. The resumed job's output is right | Held. Time limits and `gang put` were not checked |
+| A night needs no client | A preemption undoes no step, also if the leader crashes | Held. Chains were not checked |
+| Published files are saved, whole and in order | A reader polls every 10 ms. Data with a random line precedes its marker, and neither ever changes | Held |
+| A job script runs once, and its steps are rank state | P1 to P3 for the tasks. Each `scontrol requeue` and each `sbatch` in a job takes effect once | Held |
+| A job announces only what is there | The server finds each announced product, with the digest in the message | Held. Forbidden destinations were not tried |
+| Faults stay local | Each restart has a request, or a fault of a host that the job used | Held |
+| Short outages cost no rollback; sessions survive them | No restart for a pause of 0.8 s, and the right output after longer outages | Held. `TestOutages` checks the length of the wait |
+| Recovery takes seconds | Every job steps again within 90 s | Held, except under the overload in the findings |
+| Constraints hold, and a drain loses no work | No status or step is on another host. A drain or a stopping agent undoes no step, and erasing a drained rack loses no copy | Held. `--at` was not checked |
+| Changing the managers restarts no job | No restart, and all managers vote again | Held |
+| Disk use is bounded | Each store's size, and empty stores at the end | Held |
+| A job reads what its owner would; links; a restore of the managers; stalls; quarantine; signals | | Not checked. They rest on their own tests |
+
+## Runs
+
+All ran on 4 CPUs of a shared virtual machine with Linux 7.3. Operations are the checkpoints, moves and restarts that succeeded, and products are the verified reads of published files.
+
+| Commit | Run | Faults | Jobs | Operations | Rollbacks | Most intervals lost | Products | Violations |
+|---|---|---|---|---|---|---|---|---|
+| c342e9d3 | `make audit`, seed 56711900, 12 min 10 s: the eight rounds that completed | 95 | 96 | 587 | 81 | 0.87 | 252 | 0 |
+| c342e9d3 | Its round "scripts with outages" | 1 | | | | | | **Timed out**, and was not judged |
+| 96aced3a | That round without the others, with the same seed | 8 | 12 | 65 | 9 | 0.35 | 200 | 0 |
+| 96aced3a | Scripts, seed 60600 | 7 | 14 | 116 | 7 | 0.24 | 232 | 0 |
+| f933ef9f to 82730a48 | 15 runs while the features arrived, seeds from 60010 | 511 | 603 | 2,475 | 428 | 0.86 | 3,455 | 7, in two runs. All were the check's |
+
+The product changed once between c342e9d3 and 96aced3a, for jobs with `--no-requeue`, which no round submits.
+
+Two modified builds ran once each. One that keeps prestaged pages after they were rewritten failed its first job with a wrong message, and its second hung.
+One whose moves are all direct, which otherwise takes noise, passed 16 faults with ranks of 2 GiB.
+
+## Findings
+
+No violation by the product was found.
+
+| Report | Cause |
+|---|---|
+| The timeout on c342e9d3 | Probably overload. The round shared 4 CPUs with the wide round and that of 2 GiB. Its jobs kept stepping, about ten times too slowly, but never all within one second as the test requires, and the leader missed a timeout of 2 s. **Three rounds at once need more than 4 CPUs** |
+| Four ranks "rolled back without a restart" | The recorder followed a paused manager until the job had ended. `gang run` had printed the restart. The recorder now fetches the last status |
+| A product vanished, and returned with other contents (three reports) | A batch job was canceled, which takes no checkpoint, and then resumed. That is a [documented limit](../docs/publication.md#limits). The exemption is [wider than the limit](changed-tests.md) |
+| Five clusters, in two periods, made no step for 90 s | Other work was creating over a thousand network namespaces. In the second period, 290 processes waited for the kernel's routing lock, which `MPI_Init` and `MPI_Finalize` need. The first looked the same, but was not sampled |
+
+The table of runs omits those five rounds, five in which the new checks or programs were wrong, and two that overlapped two minutes in which the machine's `/dev/null` was broken.
+A job of large ranks once made no step for 33 s under a fault during a save, beside the wide round. That was not examined.
+
+## Not covered
+
+- Separate machines, limited links under large ranks, NFS, and users other than root.
+- Ranks above 2 GiB, large ranks with several threads or in shared VMs, and jobs above 102 ranks. Only MPICH 4.0 ran.
+- Noise and its remedies. No round adds noise.
+- Most combinations of a long step, a disturbance and a victim: there are about 150, and the runs drew about 60 times.
+- Changes by others to a live base, and what the table of promises names.
+
+## The audit before the second release
 
 Saves beside migrations, paced transfers, volumes, the guest's file cache, rollback from memory, shared VMs, preemption, chains and delivery arrived
 within hours of each other. Each had its own tests. This audit was made independently of that code, and ran them together under faults.
 
-## Method
+### Method
 
 All runs used separate virtual machines of 8 cores with Linux 7.3.
 
@@ -18,7 +111,7 @@ The users ran two ocean models, and a program written for the audit. Its ranks s
 creates, renames or locks, and another verifies by reading, `stat` or listing. It mixes cached calls with `writev`, raw system calls, duplicates, threads, killed
 children, `sendfile` and mappings, and changes its memory by `madvise`, `mremap` and reads into it. The scripts were not kept.
 
-## Promises
+### Promises
 
 The users' figures are from commit 05439bd: 55 runs under 24 faults, with 127 moves, 67 restarts or resumptions, and 4,949 files compared.
 
@@ -45,7 +138,7 @@ The users' figures are from commit 05439bd: 55 runs under 24 faults, with 127 mo
 These promises were not audited here, and rest on their own tests: isolation between users, zones and remedies, preserved process state, upgrades and
 backups, certificates, retention, clock jumps, and every speed target. Ranks had at most tens of MiB, so no save lasted minutes.
 
-## Runs
+### Runs
 
 | Commit | Check | Faults | Jobs | Rollbacks | Most intervals lost | Violations |
 |---|---|---|---|---|---|---|
@@ -59,7 +152,7 @@ backups, certificates, retention, clock jumps, and every speed target. Ranks had
 The first two runs of the users, on 74358b7 and 41d4829, had failures. Three came from a script that mistook a preemption for an end, three from the host name in gyre's
 log, and four from `sendfile`. The models were shortened to 100 and 120 steps after the first, in which neither had finished.
 
-## Findings
+### Findings
 
 **`sendfile` returned 0 in the middle of a file.** The kernel limits `sendfile` and `splice` to the size that it knows, and places an `RWF_APPEND` there. It learns
 neither of a cached write nor of another rank's. With one rank extending a file, 60 of 60 copies by another were short, and 30 of 30 appends overwrote data.
@@ -92,7 +185,7 @@ Left as it is: at seed 52401 the report was probably out of date, since it had w
 nine faults. One of its restores had not finished after 30 s. A host had crashed silently during it, but the last 18 s had only a pause of 0.8 s and a paused manager. The cause was not found.
 The candidates are the 30 s for which a read waits for a silent source, and the new wait above. The next restart took 1.6 s, and the result was right.
 
-## Review of changed checks
+### Review of changed checks
 
 | Change | Verdict |
 |---|---|
