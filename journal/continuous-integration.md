@@ -99,3 +99,10 @@ program takes 45 s or fails. `TestCampaign` once exceeded its 90 s for a recover
 
 Each wait of `testcluster` has a deadline of 10 minutes, which `GANG_TEST_WAIT_TIMEOUT` shortens. A failed test prints the unfinished jobs, the last events and the end of each log, and after a
 timeout it keeps the nodes' stacks. A cluster also reports 30 s before its package's timeout, which covers all other waits.
+
+## A job that is moved without end
+
+`TestMPI/mpich/moved_from_start_to_exit` failed once, after 276 s, with "no source of host files is set", while other work had the machine at a load of several hundred. It usually takes 1 s and 10 moves.
+The message means that the test ran out of descriptors: it keeps about 22 for each move, and a limit of 900 reproduces it. So the job had not ended after about 900 moves, with at most 38 ms between two.
+It was probably starved, since the other cases of that test took ten times as long too. A hang is not excluded; 120 runs under contention took at most 33 moves.
+The time between two moves now grows after 100 of them. A starved job then ends, and a hung one still fails the test.

@@ -44,6 +44,12 @@ func expectOutput(t *testing.T, actual, expected string) {
 	}
 }
 
+// computeRunTime returns how long a job runs after an interruption. It usually ends within 40 rounds. On a busy machine
+// it may get no CPU in so short a time, so the time grows from round 100 on.
+func computeRunTime(round int, unit time.Duration) time.Duration {
+	return time.Duration(round%20)*unit + time.Duration(max(0, round-100))*100*time.Millisecond
+}
+
 func TestMPI(t *testing.T) {
 	t.Parallel()
 	for _, mpi := range mpitest.ListImplementations(t) {
@@ -83,7 +89,7 @@ func TestMPI(t *testing.T) {
 				job := start(t, arguments...)
 				for round := 0; job.capture(Scope{}) != nil; round++ {
 					job.reconnectStreams()
-					time.Sleep(time.Duration(round%20) * time.Millisecond)
+					time.Sleep(computeRunTime(round, time.Millisecond))
 				}
 				t.Logf("%d reconnections", job.operation)
 				expectOutput(t, job.wait(), expected)
@@ -91,7 +97,7 @@ func TestMPI(t *testing.T) {
 			t.Run("moved_from_start_to_exit", func(t *testing.T) {
 				job := start(t, arguments...)
 				for round := 0; job.tryMigrate(round%4, 1-job.hostIndexes[round%4]); round++ {
-					time.Sleep(time.Duration(round%20) * 2 * time.Millisecond)
+					time.Sleep(computeRunTime(round, 2*time.Millisecond))
 				}
 				t.Logf("%d moves", job.operation)
 				expectOutput(t, job.wait(), expected)
