@@ -192,3 +192,8 @@ The author of the audit (model-labelled) read them at 96aced3a, and ran none of 
 | `--no-requeue` | As strict, for the changed behavior: both tests assert the new state exactly. The reproducer no longer shows a job that ends as `NODE_FAIL` |
 | The split broken build | Stricter: each condition must now be caught alone. The second build accepts any violation of liveness, not only its own |
 | The emulated machines | The conditions are the same. **Looser in time**: a stall of 5 to 15 minutes now passes |
+
+## Output that is saved between cuts
+
+`checkpoints/presaved-output-survives-crash-and-move` wrote 22.9 MB and waited until 20 MB had two copies. A host saves only 16 MiB or more, so a save that began between 16.8 and 20 MB left the rest to the next cut, and the wait timed out in one CI run.
+The test now writes 38.9 MB, of which at least 22 MB are saved wherever a save begins. Its conditions and its timeout are unchanged. No one else has reviewed this change.
