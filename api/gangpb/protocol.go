@@ -7,7 +7,7 @@ import (
 
 // ClusterProtocolVersion is raised when nodes can no longer work with those of the previous release.
 // The first release sends no version, which reads as 0.
-const ClusterProtocolVersion = 3
+const ClusterProtocolVersion = 4
 
 // ErrProtocolMismatch means that an agent and the leader belong to incompatible releases.
 var ErrProtocolMismatch = errors.New("cluster protocol versions differ")
