@@ -67,7 +67,7 @@ func (x Lock_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Type.Descriptor instead.
 func (Lock_Type) EnumDescriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Attributes is the metadata of an inode.
@@ -419,8 +419,12 @@ type LiveState struct {
 	UnseenLinks *UnseenLinks `protobuf:"bytes,50,opt,name=unseen_links,json=unseenLinks,proto3" json:"unseen_links,omitempty"`
 	// The number of those that the search has not found.
 	UnreachedLinkCount uint32 `protobuf:"varint,51,opt,name=unreached_link_count,json=unreachedLinkCount,proto3" json:"unreached_link_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set while a regular file has no name because the host has taken its last one.
+	LostName *LostName `protobuf:"bytes,130,opt,name=lost_name,json=lostName,proto3" json:"lost_name,omitempty"`
+	// The job path of lost_name, if the job's change of the file had to get another name.
+	DivertedPath  []byte `protobuf:"bytes,131,opt,name=diverted_path,json=divertedPath,proto3" json:"diverted_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LiveState) Reset() {
@@ -537,6 +541,73 @@ func (x *LiveState) GetUnreachedLinkCount() uint32 {
 	return 0
 }
 
+func (x *LiveState) GetLostName() *LostName {
+	if x != nil {
+		return x.LostName
+	}
+	return nil
+}
+
+func (x *LiveState) GetDivertedPath() []byte {
+	if x != nil {
+		return x.DivertedPath
+	}
+	return nil
+}
+
+// LostName describes a file of a live base that the host has renamed, replaced or removed.
+type LostName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JobPath       []byte                 `protobuf:"bytes,1,opt,name=job_path,json=jobPath,proto3" json:"job_path,omitempty"`
+	File          *BaseReference         `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostName) Reset() {
+	*x = LostName{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostName) ProtoMessage() {}
+
+func (x *LostName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostName.ProtoReflect.Descriptor instead.
+func (*LostName) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LostName) GetJobPath() []byte {
+	if x != nil {
+		return x.JobPath
+	}
+	return nil
+}
+
+func (x *LostName) GetFile() *BaseReference {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
 // UnseenLinks describes a file of a live base with several hard links.
 type UnseenLinks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +619,7 @@ type UnseenLinks struct {
 
 func (x *UnseenLinks) Reset() {
 	*x = UnseenLinks{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +631,7 @@ func (x *UnseenLinks) String() string {
 func (*UnseenLinks) ProtoMessage() {}
 
 func (x *UnseenLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +644,7 @@ func (x *UnseenLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnseenLinks.ProtoReflect.Descriptor instead.
 func (*UnseenLinks) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnseenLinks) GetFile() *BaseReference {
@@ -611,7 +682,7 @@ type CloseState struct {
 
 func (x *CloseState) Reset() {
 	*x = CloseState{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +694,7 @@ func (x *CloseState) String() string {
 func (*CloseState) ProtoMessage() {}
 
 func (x *CloseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +707,7 @@ func (x *CloseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseState.ProtoReflect.Descriptor instead.
 func (*CloseState) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CloseState) GetSequence() uint64 {
@@ -710,7 +781,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +793,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +806,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -814,7 +885,7 @@ type Inode struct {
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +897,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +910,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{8}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Inode) GetAttributes() *Attributes {
@@ -910,7 +981,7 @@ type ExtentList struct {
 
 func (x *ExtentList) Reset() {
 	*x = ExtentList{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +993,7 @@ func (x *ExtentList) String() string {
 func (*ExtentList) ProtoMessage() {}
 
 func (x *ExtentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1006,7 @@ func (x *ExtentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentList.ProtoReflect.Descriptor instead.
 func (*ExtentList) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtentList) GetObjects() []uint64 {
@@ -964,7 +1035,7 @@ type ObjectKey struct {
 
 func (x *ObjectKey) Reset() {
 	*x = ObjectKey{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1047,7 @@ func (x *ObjectKey) String() string {
 func (*ObjectKey) ProtoMessage() {}
 
 func (x *ObjectKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1060,7 @@ func (x *ObjectKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectKey.ProtoReflect.Descriptor instead.
 func (*ObjectKey) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ObjectKey) GetInode() uint64 {
@@ -1017,7 +1088,7 @@ type VolumeIndex struct {
 
 func (x *VolumeIndex) Reset() {
 	*x = VolumeIndex{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1100,7 @@ func (x *VolumeIndex) String() string {
 func (*VolumeIndex) ProtoMessage() {}
 
 func (x *VolumeIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1113,7 @@ func (x *VolumeIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeIndex.ProtoReflect.Descriptor instead.
 func (*VolumeIndex) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VolumeIndex) GetObjects() []*VolumeIndex_Object {
@@ -1067,7 +1138,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1150,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1163,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lock) GetType() Lock_Type {
@@ -1143,7 +1214,7 @@ type HeldLock struct {
 
 func (x *HeldLock) Reset() {
 	*x = HeldLock{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1226,7 @@ func (x *HeldLock) String() string {
 func (*HeldLock) ProtoMessage() {}
 
 func (x *HeldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1239,7 @@ func (x *HeldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLock.ProtoReflect.Descriptor instead.
 func (*HeldLock) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{13}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeldLock) GetInode() uint64 {
@@ -1220,13 +1291,15 @@ type Tree struct {
 	InputMountPoint uint64 `protobuf:"varint,36,opt,name=input_mount_point,json=inputMountPoint,proto3" json:"input_mount_point,omitempty"`
 	// In the order in which the job followed them, also in the runs that resumes have rolled back.
 	DirectoryMoves []*DirectoryMove `protobuf:"bytes,37,rep,name=directory_moves,json=directoryMoves,proto3" json:"directory_moves,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The versions of files in live bases that the job has read under the locks that it holds, sorted by path. A mode of 0 means a missing file.
+	LockedReads   []*Entry `protobuf:"bytes,130,rep,name=locked_reads,json=lockedReads,proto3" json:"locked_reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1311,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1324,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tree) GetInodes() []*Inode {
@@ -1324,6 +1397,13 @@ func (x *Tree) GetDirectoryMoves() []*DirectoryMove {
 	return nil
 }
 
+func (x *Tree) GetLockedReads() []*Entry {
+	if x != nil {
+		return x.LockedReads
+	}
+	return nil
+}
+
 // DirectoryMove is the host's rename of a directory in a live base, by job paths.
 type DirectoryMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1335,7 +1415,7 @@ type DirectoryMove struct {
 
 func (x *DirectoryMove) Reset() {
 	*x = DirectoryMove{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1427,7 @@ func (x *DirectoryMove) String() string {
 func (*DirectoryMove) ProtoMessage() {}
 
 func (x *DirectoryMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1440,7 @@ func (x *DirectoryMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryMove.ProtoReflect.Descriptor instead.
 func (*DirectoryMove) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DirectoryMove) GetOldPath() []byte {
@@ -1397,7 +1477,7 @@ type UndoneChange struct {
 
 func (x *UndoneChange) Reset() {
 	*x = UndoneChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1489,7 @@ func (x *UndoneChange) String() string {
 func (*UndoneChange) ProtoMessage() {}
 
 func (x *UndoneChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1502,7 @@ func (x *UndoneChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneChange.ProtoReflect.Descriptor instead.
 func (*UndoneChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UndoneChange) GetPath() []byte {
@@ -1537,15 +1617,17 @@ type Entry struct {
 	// With append_offset: the number of bytes that the job has appended to the superseded versions of the path.
 	TailStart uint64 `protobuf:"varint,111,opt,name=tail_start,json=tailStart,proto3" json:"tail_start,omitempty"`
 	// For an input that comes from a live base: the fields of its LiveState, with which a resume joins its hard links again.
-	HardLinkKey   uint64       `protobuf:"fixed64,112,opt,name=hard_link_key,json=hardLinkKey,proto3" json:"hard_link_key,omitempty"`
-	UnseenLinks   *UnseenLinks `protobuf:"bytes,113,opt,name=unseen_links,json=unseenLinks,proto3" json:"unseen_links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HardLinkKey uint64       `protobuf:"fixed64,112,opt,name=hard_link_key,json=hardLinkKey,proto3" json:"hard_link_key,omitempty"`
+	UnseenLinks *UnseenLinks `protobuf:"bytes,113,opt,name=unseen_links,json=unseenLinks,proto3" json:"unseen_links,omitempty"`
+	// For an input that comes from a live base: the job had read another version under a lock that it still held at its first change.
+	HasChangedUnderLock bool `protobuf:"varint,130,opt,name=has_changed_under_lock,json=hasChangedUnderLock,proto3" json:"has_changed_under_lock,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1639,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1652,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -1825,6 +1907,13 @@ func (x *Entry) GetUnseenLinks() *UnseenLinks {
 	return nil
 }
 
+func (x *Entry) GetHasChangedUnderLock() bool {
+	if x != nil {
+		return x.HasChangedUnderLock
+	}
+	return false
+}
+
 // InputManifest describes the input directory. It never changes after the import.
 type InputManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1845,7 +1934,7 @@ type InputManifest struct {
 
 func (x *InputManifest) Reset() {
 	*x = InputManifest{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1946,7 @@ func (x *InputManifest) String() string {
 func (*InputManifest) ProtoMessage() {}
 
 func (x *InputManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1959,7 @@ func (x *InputManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputManifest.ProtoReflect.Descriptor instead.
 func (*InputManifest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{18}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InputManifest) GetId() string {
@@ -1938,7 +2027,7 @@ type InheritedChange struct {
 
 func (x *InheritedChange) Reset() {
 	*x = InheritedChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2039,7 @@ func (x *InheritedChange) String() string {
 func (*InheritedChange) ProtoMessage() {}
 
 func (x *InheritedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2052,7 @@ func (x *InheritedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChange.ProtoReflect.Descriptor instead.
 func (*InheritedChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{19}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InheritedChange) GetPath() []byte {
@@ -2048,7 +2137,7 @@ type VolumeIndex_Object struct {
 
 func (x *VolumeIndex_Object) Reset() {
 	*x = VolumeIndex_Object{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2149,7 @@ func (x *VolumeIndex_Object) String() string {
 func (*VolumeIndex_Object) ProtoMessage() {}
 
 func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2162,7 @@ func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeIndex_Object.ProtoReflect.Descriptor instead.
 func (*VolumeIndex_Object) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *VolumeIndex_Object) GetKey() *ObjectKey {
@@ -2133,7 +2222,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\bchildren\x182 \x03(\v2\x14.gang.jobfs.WhiteoutR\bchildren\"5\n" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x10R\x04last\"\xf9\x03\n" +
+	"\x04last\x18\x02 \x01(\x10R\x04last\"\xd3\x04\n" +
 	"\tLiveState\x122\n" +
 	"\twhiteouts\x18\x01 \x03(\v2\x14.gang.jobfs.WhiteoutR\twhiteouts\x126\n" +
 	"\vsaved_times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\n" +
@@ -2149,8 +2238,13 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isExecuted\x12:\n" +
 	"\funseen_links\x182 \x01(\v2\x17.gang.jobfs.UnseenLinksR\vunseenLinks\x120\n" +
-	"\x14unreached_link_count\x183 \x01(\rR\x12unreachedLinkCountB\x10\n" +
-	"\x0e_append_offset\"[\n" +
+	"\x14unreached_link_count\x183 \x01(\rR\x12unreachedLinkCount\x122\n" +
+	"\tlost_name\x18\x82\x01 \x01(\v2\x14.gang.jobfs.LostNameR\blostName\x12$\n" +
+	"\rdiverted_path\x18\x83\x01 \x01(\fR\fdivertedPathB\x10\n" +
+	"\x0e_append_offset\"T\n" +
+	"\bLostName\x12\x19\n" +
+	"\bjob_path\x18\x01 \x01(\fR\ajobPath\x12-\n" +
+	"\x04file\x18\x02 \x01(\v2\x19.gang.jobfs.BaseReferenceR\x04file\"[\n" +
 	"\vUnseenLinks\x12-\n" +
 	"\x04file\x18\x01 \x01(\v2\x19.gang.jobfs.BaseReferenceR\x04file\x12\x1d\n" +
 	"\n" +
@@ -2216,7 +2310,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xda\x03\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\x91\x04\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -2229,7 +2323,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x0ehas_base_locks\x18\x1f \x01(\bR\fhasBaseLocks\x12?\n" +
 	"\x0eundone_changes\x18# \x03(\v2\x18.gang.jobfs.UndoneChangeR\rundoneChanges\x12*\n" +
 	"\x11input_mount_point\x18$ \x01(\x04R\x0finputMountPoint\x12B\n" +
-	"\x0fdirectory_moves\x18% \x03(\v2\x19.gang.jobfs.DirectoryMoveR\x0edirectoryMoves\"E\n" +
+	"\x0fdirectory_moves\x18% \x03(\v2\x19.gang.jobfs.DirectoryMoveR\x0edirectoryMoves\x125\n" +
+	"\flocked_reads\x18\x82\x01 \x03(\v2\x11.gang.jobfs.EntryR\vlockedReads\"E\n" +
 	"\rDirectoryMove\x12\x19\n" +
 	"\bold_path\x18\x01 \x01(\fR\aoldPath\x12\x19\n" +
 	"\bnew_path\x18\x02 \x01(\fR\anewPath\"\xe0\x01\n" +
@@ -2241,7 +2336,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vis_appended\x18\x05 \x01(\bR\n" +
 	"isAppended\x12#\n" +
-	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\x89\v\n" +
+	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\xbf\v\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -2282,7 +2377,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\n" +
 	"tail_start\x18o \x01(\x04R\ttailStart\x12\"\n" +
 	"\rhard_link_key\x18p \x01(\x06R\vhardLinkKey\x12:\n" +
-	"\funseen_links\x18q \x01(\v2\x17.gang.jobfs.UnseenLinksR\vunseenLinksB\v\n" +
+	"\funseen_links\x18q \x01(\v2\x17.gang.jobfs.UnseenLinksR\vunseenLinks\x124\n" +
+	"\x16has_changed_under_lock\x18\x82\x01 \x01(\bR\x13hasChangedUnderLockB\v\n" +
 	"\t_group_idB\x10\n" +
 	"\x0e_append_offset\"\x9d\x02\n" +
 	"\rInputManifest\x12\x0e\n" +
@@ -2322,7 +2418,7 @@ func file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(Lock_Type)(0),             // 0: gang.jobfs.Lock.Type
 	(*Attributes)(nil),         // 1: gang.jobfs.Attributes
@@ -2330,22 +2426,23 @@ var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(*Whiteout)(nil),           // 3: gang.jobfs.Whiteout
 	(*TimeRange)(nil),          // 4: gang.jobfs.TimeRange
 	(*LiveState)(nil),          // 5: gang.jobfs.LiveState
-	(*UnseenLinks)(nil),        // 6: gang.jobfs.UnseenLinks
-	(*CloseState)(nil),         // 7: gang.jobfs.CloseState
-	(*Link)(nil),               // 8: gang.jobfs.Link
-	(*Inode)(nil),              // 9: gang.jobfs.Inode
-	(*ExtentList)(nil),         // 10: gang.jobfs.ExtentList
-	(*ObjectKey)(nil),          // 11: gang.jobfs.ObjectKey
-	(*VolumeIndex)(nil),        // 12: gang.jobfs.VolumeIndex
-	(*Lock)(nil),               // 13: gang.jobfs.Lock
-	(*HeldLock)(nil),           // 14: gang.jobfs.HeldLock
-	(*Tree)(nil),               // 15: gang.jobfs.Tree
-	(*DirectoryMove)(nil),      // 16: gang.jobfs.DirectoryMove
-	(*UndoneChange)(nil),       // 17: gang.jobfs.UndoneChange
-	(*Entry)(nil),              // 18: gang.jobfs.Entry
-	(*InputManifest)(nil),      // 19: gang.jobfs.InputManifest
-	(*InheritedChange)(nil),    // 20: gang.jobfs.InheritedChange
-	(*VolumeIndex_Object)(nil), // 21: gang.jobfs.VolumeIndex.Object
+	(*LostName)(nil),           // 6: gang.jobfs.LostName
+	(*UnseenLinks)(nil),        // 7: gang.jobfs.UnseenLinks
+	(*CloseState)(nil),         // 8: gang.jobfs.CloseState
+	(*Link)(nil),               // 9: gang.jobfs.Link
+	(*Inode)(nil),              // 10: gang.jobfs.Inode
+	(*ExtentList)(nil),         // 11: gang.jobfs.ExtentList
+	(*ObjectKey)(nil),          // 12: gang.jobfs.ObjectKey
+	(*VolumeIndex)(nil),        // 13: gang.jobfs.VolumeIndex
+	(*Lock)(nil),               // 14: gang.jobfs.Lock
+	(*HeldLock)(nil),           // 15: gang.jobfs.HeldLock
+	(*Tree)(nil),               // 16: gang.jobfs.Tree
+	(*DirectoryMove)(nil),      // 17: gang.jobfs.DirectoryMove
+	(*UndoneChange)(nil),       // 18: gang.jobfs.UndoneChange
+	(*Entry)(nil),              // 19: gang.jobfs.Entry
+	(*InputManifest)(nil),      // 20: gang.jobfs.InputManifest
+	(*InheritedChange)(nil),    // 21: gang.jobfs.InheritedChange
+	(*VolumeIndex_Object)(nil), // 22: gang.jobfs.VolumeIndex.Object
 }
 var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Attributes.base:type_name -> gang.jobfs.BaseReference
@@ -2353,36 +2450,39 @@ var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	3,  // 2: gang.jobfs.Whiteout.children:type_name -> gang.jobfs.Whiteout
 	3,  // 3: gang.jobfs.LiveState.whiteouts:type_name -> gang.jobfs.Whiteout
 	4,  // 4: gang.jobfs.LiveState.saved_times:type_name -> gang.jobfs.TimeRange
-	6,  // 5: gang.jobfs.LiveState.unseen_links:type_name -> gang.jobfs.UnseenLinks
-	2,  // 6: gang.jobfs.UnseenLinks.file:type_name -> gang.jobfs.BaseReference
-	1,  // 7: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
-	8,  // 8: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
-	10, // 9: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
-	7,  // 10: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
-	5,  // 11: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
-	21, // 12: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
-	0,  // 13: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
-	13, // 14: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
-	9,  // 15: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
-	14, // 16: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	18, // 17: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
-	17, // 18: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
-	16, // 19: gang.jobfs.Tree.directory_moves:type_name -> gang.jobfs.DirectoryMove
-	18, // 20: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
-	3,  // 21: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
-	18, // 22: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	18, // 23: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	6,  // 24: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
-	18, // 25: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	18, // 26: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	20, // 27: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	3,  // 28: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
-	11, // 29: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	7,  // 5: gang.jobfs.LiveState.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	6,  // 6: gang.jobfs.LiveState.lost_name:type_name -> gang.jobfs.LostName
+	2,  // 7: gang.jobfs.LostName.file:type_name -> gang.jobfs.BaseReference
+	2,  // 8: gang.jobfs.UnseenLinks.file:type_name -> gang.jobfs.BaseReference
+	1,  // 9: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
+	9,  // 10: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
+	11, // 11: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
+	8,  // 12: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
+	5,  // 13: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
+	22, // 14: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	0,  // 15: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
+	14, // 16: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
+	10, // 17: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
+	15, // 18: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
+	19, // 19: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
+	18, // 20: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
+	17, // 21: gang.jobfs.Tree.directory_moves:type_name -> gang.jobfs.DirectoryMove
+	19, // 22: gang.jobfs.Tree.locked_reads:type_name -> gang.jobfs.Entry
+	19, // 23: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
+	3,  // 24: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
+	19, // 25: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	19, // 26: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	7,  // 27: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	19, // 28: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	19, // 29: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	21, // 30: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	3,  // 31: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	12, // 32: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
@@ -2392,15 +2492,15 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 	}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
