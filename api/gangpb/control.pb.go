@@ -159,7 +159,10 @@ type HostReport struct {
 	// The manager sets it in the first report, from the agent's certificate.
 	IssueTimeNanoseconds int64 `protobuf:"varint,40,opt,name=issue_time_nanoseconds,json=issueTimeNanoseconds" json:"issue_time_nanoseconds,omitempty"`
 	// Unset means unchanged.
-	Health        *HostHealth `protobuf:"bytes,730,opt,name=health" json:"health,omitempty"`
+	Health *HostHealth `protobuf:"bytes,730,opt,name=health" json:"health,omitempty"`
+	// By job ID, the bytes of its blocks in the store, measured with load.store_free_bytes. The first report has all,
+	// and later ones the changes.
+	StoredBytes   map[string]uint64 `protobuf:"bytes,30,rep,name=stored_bytes,json=storedBytes" json:"stored_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +263,13 @@ func (x *HostReport) GetIssueTimeNanoseconds() int64 {
 func (x *HostReport) GetHealth() *HostHealth {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *HostReport) GetStoredBytes() map[string]uint64 {
+	if x != nil {
+		return x.StoredBytes
 	}
 	return nil
 }
@@ -1175,8 +1185,10 @@ type PlanCheckpointRequest struct {
 	// If not 0, the plan is for a running save, and changes nothing. A replica host is empty unless it has that much
 	// free space and is not avoided.
 	ReplacementFreeBytes uint64 `protobuf:"varint,22,opt,name=replacement_free_bytes,json=replacementFreeBytes" json:"replacement_free_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If not empty, the plan is for a running save. It has only replacements and addresses, and reserves no time.
+	Replacements  []*ReplicaReplacement `protobuf:"bytes,30,rep,name=replacements" json:"replacements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanCheckpointRequest) Reset() {
@@ -1265,6 +1277,95 @@ func (x *PlanCheckpointRequest) GetReplacementFreeBytes() uint64 {
 	return 0
 }
 
+func (x *PlanCheckpointRequest) GetReplacements() []*ReplicaReplacement {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
+// ReplicaReplacement asks for another host for the second copy of one image.
+type ReplicaReplacement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The host with the first copy.
+	Writer string `protobuf:"bytes,1,opt,name=writer" json:"writer,omitempty"`
+	// The index of the VM, if the image is that of a VM.
+	Rank *uint32 `protobuf:"varint,2,opt,name=rank" json:"rank,omitempty"`
+	// The size of the whole image, or 0 if the writer does not know it yet.
+	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
+	// Never selected, like PlanCheckpointRequest.avoid_hosts.
+	ExcludedHosts []string `protobuf:"bytes,4,rep,name=excluded_hosts,json=excludedHosts" json:"excluded_hosts,omitempty"`
+	// The present replica host still works, so another must also have space for the changes of later cuts.
+	IsOptional    bool `protobuf:"varint,5,opt,name=is_optional,json=isOptional" json:"is_optional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaReplacement) Reset() {
+	*x = ReplicaReplacement{}
+	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReplacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReplacement) ProtoMessage() {}
+
+func (x *ReplicaReplacement) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReplacement.ProtoReflect.Descriptor instead.
+func (*ReplicaReplacement) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReplicaReplacement) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *ReplicaReplacement) GetRank() uint32 {
+	if x != nil && x.Rank != nil {
+		return *x.Rank
+	}
+	return 0
+}
+
+func (x *ReplicaReplacement) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReplacement) GetExcludedHosts() []string {
+	if x != nil {
+		return x.ExcludedHosts
+	}
+	return nil
+}
+
+func (x *ReplicaReplacement) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
+	}
+	return false
+}
+
 type CheckpointPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Time from now at which to freeze. After can_wait, the time after which to ask again, or zero.
@@ -1275,13 +1376,15 @@ type CheckpointPlan struct {
 	// caller's host.
 	DirectoryReplica string                  `protobuf:"bytes,3,opt,name=directory_replica,json=directoryReplica" json:"directory_replica,omitempty"`
 	Addresses        map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Indexed like PlanCheckpointRequest.replacements. An entry is empty if no permitted host has the disk space.
+	Replacements  []string `protobuf:"bytes,30,rep,name=replacements" json:"replacements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointPlan) Reset() {
 	*x = CheckpointPlan{}
-	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	mi := &file_api_gangpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1396,7 @@ func (x *CheckpointPlan) String() string {
 func (*CheckpointPlan) ProtoMessage() {}
 
 func (x *CheckpointPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	mi := &file_api_gangpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1409,7 @@ func (x *CheckpointPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPlan.ProtoReflect.Descriptor instead.
 func (*CheckpointPlan) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointPlan) GetDelay() *durationpb.Duration {
@@ -1337,6 +1440,13 @@ func (x *CheckpointPlan) GetAddresses() map[string]*HostAddress {
 	return nil
 }
 
+func (x *CheckpointPlan) GetReplacements() []string {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
 type CommitCheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
@@ -1349,7 +1459,7 @@ type CommitCheckpointRequest struct {
 
 func (x *CommitCheckpointRequest) Reset() {
 	*x = CommitCheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[15]
+	mi := &file_api_gangpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1471,7 @@ func (x *CommitCheckpointRequest) String() string {
 func (*CommitCheckpointRequest) ProtoMessage() {}
 
 func (x *CommitCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[15]
+	mi := &file_api_gangpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1484,7 @@ func (x *CommitCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CommitCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitCheckpointRequest) GetJob() *JobIncarnation {
@@ -1423,7 +1533,7 @@ type ReserveMigrationRequest struct {
 
 func (x *ReserveMigrationRequest) Reset() {
 	*x = ReserveMigrationRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[16]
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1545,7 @@ func (x *ReserveMigrationRequest) String() string {
 func (*ReserveMigrationRequest) ProtoMessage() {}
 
 func (x *ReserveMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[16]
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1558,7 @@ func (x *ReserveMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveMigrationRequest.ProtoReflect.Descriptor instead.
 func (*ReserveMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReserveMigrationRequest) GetJob() *JobIncarnation {
@@ -1504,7 +1614,7 @@ type ReserveMigrationResponse struct {
 
 func (x *ReserveMigrationResponse) Reset() {
 	*x = ReserveMigrationResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1626,7 @@ func (x *ReserveMigrationResponse) String() string {
 func (*ReserveMigrationResponse) ProtoMessage() {}
 
 func (x *ReserveMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1639,7 @@ func (x *ReserveMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveMigrationResponse.ProtoReflect.Descriptor instead.
 func (*ReserveMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReserveMigrationResponse) GetMigration() *Migration {
@@ -1559,7 +1669,7 @@ type FinishMigrationRequest struct {
 
 func (x *FinishMigrationRequest) Reset() {
 	*x = FinishMigrationRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1681,7 @@ func (x *FinishMigrationRequest) String() string {
 func (*FinishMigrationRequest) ProtoMessage() {}
 
 func (x *FinishMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1694,7 @@ func (x *FinishMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMigrationRequest.ProtoReflect.Descriptor instead.
 func (*FinishMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinishMigrationRequest) GetJob() *JobIncarnation {
@@ -1631,7 +1741,7 @@ type RequestRestartRequest struct {
 
 func (x *RequestRestartRequest) Reset() {
 	*x = RequestRestartRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1753,7 @@ func (x *RequestRestartRequest) String() string {
 func (*RequestRestartRequest) ProtoMessage() {}
 
 func (x *RequestRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1766,7 @@ func (x *RequestRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRestartRequest.ProtoReflect.Descriptor instead.
 func (*RequestRestartRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RequestRestartRequest) GetJob() *JobIncarnation {
@@ -1704,7 +1814,7 @@ type CallForJobRequest struct {
 
 func (x *CallForJobRequest) Reset() {
 	*x = CallForJobRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1826,7 @@ func (x *CallForJobRequest) String() string {
 func (*CallForJobRequest) ProtoMessage() {}
 
 func (x *CallForJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1839,7 @@ func (x *CallForJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallForJobRequest.ProtoReflect.Descriptor instead.
 func (*CallForJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CallForJobRequest) GetJob() *JobIncarnation {
@@ -1756,7 +1866,7 @@ type EndJobRequest struct {
 
 func (x *EndJobRequest) Reset() {
 	*x = EndJobRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[21]
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1878,7 @@ func (x *EndJobRequest) String() string {
 func (*EndJobRequest) ProtoMessage() {}
 
 func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[21]
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1891,7 @@ func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndJobRequest.ProtoReflect.Descriptor instead.
 func (*EndJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{21}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EndJobRequest) GetJob() *JobIncarnation {
@@ -1811,7 +1921,7 @@ type ReportDamagedCopyRequest struct {
 
 func (x *ReportDamagedCopyRequest) Reset() {
 	*x = ReportDamagedCopyRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1933,7 @@ func (x *ReportDamagedCopyRequest) String() string {
 func (*ReportDamagedCopyRequest) ProtoMessage() {}
 
 func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1946,7 @@ func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamagedCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamagedCopyRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{22}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportDamagedCopyRequest) GetJobId() string {
@@ -1876,7 +1986,7 @@ type PingResponse struct {
 
 func (x *PingResponse) Reset() {
 	*x = PingResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1998,7 @@ func (x *PingResponse) String() string {
 func (*PingResponse) ProtoMessage() {}
 
 func (x *PingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2011,7 @@ func (x *PingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingResponse.ProtoReflect.Descriptor instead.
 func (*PingResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{23}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PingResponse) GetInstanceId() string {
@@ -1920,7 +2030,7 @@ type ProbeHostRequest struct {
 
 func (x *ProbeHostRequest) Reset() {
 	*x = ProbeHostRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	mi := &file_api_gangpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2042,7 @@ func (x *ProbeHostRequest) String() string {
 func (*ProbeHostRequest) ProtoMessage() {}
 
 func (x *ProbeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	mi := &file_api_gangpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2055,7 @@ func (x *ProbeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeHostRequest.ProtoReflect.Descriptor instead.
 func (*ProbeHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{24}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProbeHostRequest) GetAddress() *HostAddress {
@@ -1965,7 +2075,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[25]
+	mi := &file_api_gangpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2087,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[25]
+	mi := &file_api_gangpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2100,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{25}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckpointRequest) GetJob() *JobIncarnation {
@@ -2020,7 +2130,7 @@ type MigrateRequest struct {
 
 func (x *MigrateRequest) Reset() {
 	*x = MigrateRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[26]
+	mi := &file_api_gangpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2142,7 @@ func (x *MigrateRequest) String() string {
 func (*MigrateRequest) ProtoMessage() {}
 
 func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[26]
+	mi := &file_api_gangpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2155,7 @@ func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateRequest.ProtoReflect.Descriptor instead.
 func (*MigrateRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{26}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MigrateRequest) GetJob() *JobIncarnation {
@@ -2094,7 +2204,7 @@ type CopyImageRequest struct {
 
 func (x *CopyImageRequest) Reset() {
 	*x = CopyImageRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[27]
+	mi := &file_api_gangpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2216,7 @@ func (x *CopyImageRequest) String() string {
 func (*CopyImageRequest) ProtoMessage() {}
 
 func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[27]
+	mi := &file_api_gangpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2229,7 @@ func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyImageRequest.ProtoReflect.Descriptor instead.
 func (*CopyImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{27}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CopyImageRequest) GetJobId() string {
@@ -2185,7 +2295,7 @@ type OverlayInputRequest struct {
 
 func (x *OverlayInputRequest) Reset() {
 	*x = OverlayInputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[28]
+	mi := &file_api_gangpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2307,7 @@ func (x *OverlayInputRequest) String() string {
 func (*OverlayInputRequest) ProtoMessage() {}
 
 func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[28]
+	mi := &file_api_gangpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2320,7 @@ func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlayInputRequest.ProtoReflect.Descriptor instead.
 func (*OverlayInputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{28}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OverlayInputRequest) GetJob() *Job {
@@ -2256,7 +2366,7 @@ type DeliverOutputRequest struct {
 
 func (x *DeliverOutputRequest) Reset() {
 	*x = DeliverOutputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[29]
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2378,7 @@ func (x *DeliverOutputRequest) String() string {
 func (*DeliverOutputRequest) ProtoMessage() {}
 
 func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[29]
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2391,7 @@ func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputRequest.ProtoReflect.Descriptor instead.
 func (*DeliverOutputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{29}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeliverOutputRequest) GetJob() *Job {
@@ -2330,7 +2440,7 @@ type DeliverOutputResponse struct {
 
 func (x *DeliverOutputResponse) Reset() {
 	*x = DeliverOutputResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	mi := &file_api_gangpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2452,7 @@ func (x *DeliverOutputResponse) String() string {
 func (*DeliverOutputResponse) ProtoMessage() {}
 
 func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	mi := &file_api_gangpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2465,7 @@ func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputResponse.ProtoReflect.Descriptor instead.
 func (*DeliverOutputResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{30}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeliverOutputResponse) GetFileCount() uint64 {
@@ -2414,7 +2524,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_call.proto\x1a\x19api/gangpb/managers.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xcf\x06\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xd8\a\n" +
 	"\n" +
 	"HostReport\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12%\n" +
@@ -2427,7 +2537,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x0frecord_versions\x18\x15 \x03(\v2'.gang.v1.HostReport.RecordVersionsEntryR\x0erecordVersions\x12c\n" +
 	"\x16failed_record_versions\x18\x16 \x03(\v2-.gang.v1.HostReport.FailedRecordVersionsEntryR\x14failedRecordVersions\x124\n" +
 	"\x16issue_time_nanoseconds\x18( \x01(\x03R\x14issueTimeNanoseconds\x12,\n" +
-	"\x06health\x18\xda\x05 \x01(\v2\x13.gang.v1.HostHealthR\x06health\x1aQ\n" +
+	"\x06health\x18\xda\x05 \x01(\v2\x13.gang.v1.HostHealthR\x06health\x12G\n" +
+	"\fstored_bytes\x18\x1e \x03(\v2$.gang.v1.HostReport.StoredBytesEntryR\vstoredBytes\x1aQ\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.JobProgressR\x05value:\x028\x01\x1aA\n" +
@@ -2435,6 +2546,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aG\n" +
 	"\x19FailedRecordVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
+	"\x10StoredBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x02\n" +
 	"\rDiskRevisions\x12\x18\n" +
@@ -2519,7 +2633,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\vimage_bytes\x18\x05 \x01(\x04R\n" +
 	"imageBytes\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\x84\x03\n" +
+	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xc5\x03\n" +
 	"\x15PlanCheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12F\n" +
@@ -2529,12 +2643,22 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\bcan_wait\x18\x05 \x01(\bR\acanWait\x12+\n" +
 	"\x11aborted_operation\x18\x14 \x01(\x04R\x10abortedOperation\x12\"\n" +
 	"\rwas_disk_full\x18\x15 \x01(\bR\vwasDiskFull\x124\n" +
-	"\x16replacement_free_bytes\x18\x16 \x01(\x04R\x14replacementFreeBytes\"\xad\x02\n" +
+	"\x16replacement_free_bytes\x18\x16 \x01(\x04R\x14replacementFreeBytes\x12?\n" +
+	"\freplacements\x18\x1e \x03(\v2\x1b.gang.v1.ReplicaReplacementR\freplacements\"\xae\x01\n" +
+	"\x12ReplicaReplacement\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x19\n" +
+	"\x04rank\x18\x02 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04rank\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12%\n" +
+	"\x0eexcluded_hosts\x18\x04 \x03(\tR\rexcludedHosts\x12\x1f\n" +
+	"\vis_optional\x18\x05 \x01(\bR\n" +
+	"isOptional\"\xd1\x02\n" +
 	"\x0eCheckpointPlan\x12/\n" +
 	"\x05delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12#\n" +
 	"\rrank_replicas\x18\x02 \x03(\tR\frankReplicas\x12+\n" +
 	"\x11directory_replica\x18\x03 \x01(\tR\x10directoryReplica\x12D\n" +
-	"\taddresses\x18\x04 \x03(\v2&.gang.v1.CheckpointPlan.AddressesEntryR\taddresses\x1aR\n" +
+	"\taddresses\x18\x04 \x03(\v2&.gang.v1.CheckpointPlan.AddressesEntryR\taddresses\x12\"\n" +
+	"\freplacements\x18\x1e \x03(\tR\freplacements\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"\xe0\x01\n" +
@@ -2678,7 +2802,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -2695,178 +2819,182 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*StartTimes)(nil),               // 12: gang.v1.StartTimes
 	(*PrepareTimes)(nil),             // 13: gang.v1.PrepareTimes
 	(*PlanCheckpointRequest)(nil),    // 14: gang.v1.PlanCheckpointRequest
-	(*CheckpointPlan)(nil),           // 15: gang.v1.CheckpointPlan
-	(*CommitCheckpointRequest)(nil),  // 16: gang.v1.CommitCheckpointRequest
-	(*ReserveMigrationRequest)(nil),  // 17: gang.v1.ReserveMigrationRequest
-	(*ReserveMigrationResponse)(nil), // 18: gang.v1.ReserveMigrationResponse
-	(*FinishMigrationRequest)(nil),   // 19: gang.v1.FinishMigrationRequest
-	(*RequestRestartRequest)(nil),    // 20: gang.v1.RequestRestartRequest
-	(*CallForJobRequest)(nil),        // 21: gang.v1.CallForJobRequest
-	(*EndJobRequest)(nil),            // 22: gang.v1.EndJobRequest
-	(*ReportDamagedCopyRequest)(nil), // 23: gang.v1.ReportDamagedCopyRequest
-	(*PingResponse)(nil),             // 24: gang.v1.PingResponse
-	(*ProbeHostRequest)(nil),         // 25: gang.v1.ProbeHostRequest
-	(*CheckpointRequest)(nil),        // 26: gang.v1.CheckpointRequest
-	(*MigrateRequest)(nil),           // 27: gang.v1.MigrateRequest
-	(*CopyImageRequest)(nil),         // 28: gang.v1.CopyImageRequest
-	(*OverlayInputRequest)(nil),      // 29: gang.v1.OverlayInputRequest
-	(*DeliverOutputRequest)(nil),     // 30: gang.v1.DeliverOutputRequest
-	(*DeliverOutputResponse)(nil),    // 31: gang.v1.DeliverOutputResponse
-	nil,                              // 32: gang.v1.HostReport.ProgressEntry
-	nil,                              // 33: gang.v1.HostReport.RecordVersionsEntry
-	nil,                              // 34: gang.v1.HostReport.FailedRecordVersionsEntry
-	nil,                              // 35: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 36: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 37: gang.v1.ReserveMigrationResponse.AddressesEntry
-	nil,                              // 38: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 39: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 40: gang.v1.HostLoad
-	(*HostHealth)(nil),               // 41: gang.v1.HostHealth
-	(*ManagerSet)(nil),               // 42: gang.v1.ManagerSet
-	(*Job)(nil),                      // 43: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 44: google.protobuf.Duration
-	(*Revocation)(nil),               // 45: gang.v1.Revocation
-	(*HealthDirective)(nil),          // 46: gang.v1.HealthDirective
-	(*Generation)(nil),               // 47: gang.v1.Generation
-	(*Checkpoint)(nil),               // 48: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 49: gang.v1.JobResult
-	(*Migration)(nil),                // 50: gang.v1.Migration
-	(*Cause)(nil),                    // 51: gang.v1.Cause
-	(*JobCall)(nil),                  // 52: gang.v1.JobCall
-	(*HostAddress)(nil),              // 53: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 54: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 55: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 56: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 57: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 58: google.protobuf.Empty
-	(*MeasureLinkRequest)(nil),       // 59: gang.v1.MeasureLinkRequest
-	(*JobCallResult)(nil),            // 60: gang.v1.JobCallResult
-	(*LinkMeasurement)(nil),          // 61: gang.v1.LinkMeasurement
-	(*Holder)(nil),                   // 62: gang.v1.Holder
+	(*ReplicaReplacement)(nil),       // 15: gang.v1.ReplicaReplacement
+	(*CheckpointPlan)(nil),           // 16: gang.v1.CheckpointPlan
+	(*CommitCheckpointRequest)(nil),  // 17: gang.v1.CommitCheckpointRequest
+	(*ReserveMigrationRequest)(nil),  // 18: gang.v1.ReserveMigrationRequest
+	(*ReserveMigrationResponse)(nil), // 19: gang.v1.ReserveMigrationResponse
+	(*FinishMigrationRequest)(nil),   // 20: gang.v1.FinishMigrationRequest
+	(*RequestRestartRequest)(nil),    // 21: gang.v1.RequestRestartRequest
+	(*CallForJobRequest)(nil),        // 22: gang.v1.CallForJobRequest
+	(*EndJobRequest)(nil),            // 23: gang.v1.EndJobRequest
+	(*ReportDamagedCopyRequest)(nil), // 24: gang.v1.ReportDamagedCopyRequest
+	(*PingResponse)(nil),             // 25: gang.v1.PingResponse
+	(*ProbeHostRequest)(nil),         // 26: gang.v1.ProbeHostRequest
+	(*CheckpointRequest)(nil),        // 27: gang.v1.CheckpointRequest
+	(*MigrateRequest)(nil),           // 28: gang.v1.MigrateRequest
+	(*CopyImageRequest)(nil),         // 29: gang.v1.CopyImageRequest
+	(*OverlayInputRequest)(nil),      // 30: gang.v1.OverlayInputRequest
+	(*DeliverOutputRequest)(nil),     // 31: gang.v1.DeliverOutputRequest
+	(*DeliverOutputResponse)(nil),    // 32: gang.v1.DeliverOutputResponse
+	nil,                              // 33: gang.v1.HostReport.ProgressEntry
+	nil,                              // 34: gang.v1.HostReport.RecordVersionsEntry
+	nil,                              // 35: gang.v1.HostReport.FailedRecordVersionsEntry
+	nil,                              // 36: gang.v1.HostReport.StoredBytesEntry
+	nil,                              // 37: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 38: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 39: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 40: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 41: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 42: gang.v1.HostLoad
+	(*HostHealth)(nil),               // 43: gang.v1.HostHealth
+	(*ManagerSet)(nil),               // 44: gang.v1.ManagerSet
+	(*Job)(nil),                      // 45: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 46: google.protobuf.Duration
+	(*Revocation)(nil),               // 47: gang.v1.Revocation
+	(*HealthDirective)(nil),          // 48: gang.v1.HealthDirective
+	(*Generation)(nil),               // 49: gang.v1.Generation
+	(*Checkpoint)(nil),               // 50: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 51: gang.v1.JobResult
+	(*Migration)(nil),                // 52: gang.v1.Migration
+	(*Cause)(nil),                    // 53: gang.v1.Cause
+	(*JobCall)(nil),                  // 54: gang.v1.JobCall
+	(*HostAddress)(nil),              // 55: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 56: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 57: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 58: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 59: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 60: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 61: gang.v1.MeasureLinkRequest
+	(*JobCallResult)(nil),            // 62: gang.v1.JobCallResult
+	(*LinkMeasurement)(nil),          // 63: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 64: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	39, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	40, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	41, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	42, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	6,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	32, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	33, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
-	33, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
-	34, // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
-	41, // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
-	35, // 8: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	42, // 9: gang.v1.DiskRevisions.manager_set:type_name -> gang.v1.ManagerSet
-	43, // 10: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
-	4,  // 11: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
-	43, // 12: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
-	1,  // 13: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
-	8,  // 14: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
-	3,  // 15: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	44, // 16: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
-	1,  // 17: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	45, // 18: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	44, // 19: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
-	10, // 20: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	46, // 21: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
-	47, // 22: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	9,  // 23: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	47, // 24: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	47, // 25: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	47, // 26: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
-	1,  // 27: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	12, // 28: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	44, // 29: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	44, // 30: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	44, // 31: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
-	13, // 32: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	44, // 33: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	44, // 34: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	44, // 35: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
-	1,  // 36: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	44, // 37: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	44, // 38: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	44, // 39: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	36, // 40: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 41: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	48, // 42: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 43: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	49, // 44: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 45: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	50, // 46: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	50, // 47: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	37, // 48: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
-	1,  // 49: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 50: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	51, // 51: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,  // 52: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
-	52, // 53: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
-	1,  // 54: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	49, // 55: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	47, // 56: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	53, // 57: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 58: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 59: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 60: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	47, // 61: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	54, // 62: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	38, // 63: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	47, // 64: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	43, // 65: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	43, // 66: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	47, // 67: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	15, // 68: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	43, // 69: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	43, // 70: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	55, // 71: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	53, // 72: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	53, // 73: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	53, // 74: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 75: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11, // 76: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14, // 77: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	16, // 78: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	17, // 79: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	19, // 80: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	20, // 81: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	22, // 82: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	23, // 83: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	56, // 84: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,  // 85: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	21, // 86: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
-	57, // 87: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	58, // 88: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	25, // 89: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	59, // 90: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
-	26, // 91: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	27, // 92: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	28, // 93: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	29, // 94: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	30, // 95: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	7,  // 96: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	58, // 97: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	15, // 98: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	58, // 99: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	18, // 100: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	58, // 101: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	58, // 102: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	58, // 103: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	58, // 104: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,  // 105: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	58, // 106: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	60, // 107: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
-	58, // 108: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	24, // 109: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	58, // 110: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	61, // 111: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
-	58, // 112: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	58, // 113: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	62, // 114: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	48, // 115: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	31, // 116: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	96, // [96:117] is the sub-list for method output_type
-	75, // [75:96] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	34, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
+	35, // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
+	43, // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
+	36, // 8: gang.v1.HostReport.stored_bytes:type_name -> gang.v1.HostReport.StoredBytesEntry
+	37, // 9: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	44, // 10: gang.v1.DiskRevisions.manager_set:type_name -> gang.v1.ManagerSet
+	45, // 11: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	4,  // 12: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
+	45, // 13: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	1,  // 14: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
+	8,  // 15: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
+	3,  // 16: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
+	46, // 17: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	1,  // 18: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
+	47, // 19: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	46, // 20: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	10, // 21: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
+	48, // 22: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
+	49, // 23: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	9,  // 24: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
+	49, // 25: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	49, // 26: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	49, // 27: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	1,  // 28: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	12, // 29: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
+	46, // 30: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	46, // 31: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	46, // 32: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	13, // 33: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
+	46, // 34: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	46, // 35: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	46, // 36: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	1,  // 37: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	46, // 38: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	46, // 39: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	15, // 40: gang.v1.PlanCheckpointRequest.replacements:type_name -> gang.v1.ReplicaReplacement
+	46, // 41: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	38, // 42: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 43: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	50, // 44: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 45: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	51, // 46: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 47: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	52, // 48: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	52, // 49: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	39, // 50: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,  // 51: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 52: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	53, // 53: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,  // 54: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
+	54, // 55: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
+	1,  // 56: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	51, // 57: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	49, // 58: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	55, // 59: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 60: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 61: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 62: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	49, // 63: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	56, // 64: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	40, // 65: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	49, // 66: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	45, // 67: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	45, // 68: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	49, // 69: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	16, // 70: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	45, // 71: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	45, // 72: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	57, // 73: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	55, // 74: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	55, // 75: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	55, // 76: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 77: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11, // 78: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14, // 79: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	17, // 80: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	18, // 81: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	20, // 82: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	21, // 83: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	23, // 84: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	24, // 85: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	58, // 86: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,  // 87: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	22, // 88: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
+	59, // 89: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	60, // 90: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	26, // 91: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	61, // 92: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	27, // 93: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	28, // 94: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	29, // 95: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	30, // 96: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	31, // 97: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	7,  // 98: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	60, // 99: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	16, // 100: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	60, // 101: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	19, // 102: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	60, // 103: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	60, // 104: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	60, // 105: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	60, // 106: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,  // 107: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	60, // 108: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	62, // 109: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
+	60, // 110: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	25, // 111: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	60, // 112: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	63, // 113: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	60, // 114: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	60, // 115: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	64, // 116: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	50, // 117: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	32, // 118: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	98, // [98:119] is the sub-list for method output_type
+	77, // [77:98] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -2888,7 +3016,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

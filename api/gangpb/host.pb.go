@@ -354,6 +354,8 @@ type HostLoad struct {
 	IsDiskFull bool `protobuf:"varint,50,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// Only the reserve of the disk is free, so a job that writes much there would restart.
 	IsDiskLow bool `protobuf:"varint,51,opt,name=is_disk_low,json=isDiskLow,proto3" json:"is_disk_low,omitempty"`
+	// The size of that reserve.
+	DiskReserveBytes uint64 `protobuf:"varint,52,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
 	// The number of CPUs that batch jobs and other programs keep busy outside the reserved zone.
 	NeighborCpus float64 `protobuf:"fixed64,60,opt,name=neighbor_cpus,json=neighborCpus,proto3" json:"neighbor_cpus,omitempty"`
 	// The mean number of requests in progress on the machine's disks.
@@ -459,6 +461,13 @@ func (x *HostLoad) GetIsDiskLow() bool {
 		return x.IsDiskLow
 	}
 	return false
+}
+
+func (x *HostLoad) GetDiskReserveBytes() uint64 {
+	if x != nil {
+		return x.DiskReserveBytes
+	}
+	return 0
 }
 
 func (x *HostLoad) GetNeighborCpus() float64 {
@@ -716,7 +725,7 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\tIsolation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bin_force\x18\x02 \x01(\bR\ainForce\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xc4\x04\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xf2\x04\n" +
 	"\bHostLoad\x12,\n" +
 	"\x12reserved_cpus_used\x18\x01 \x01(\rR\x10reservedCpusUsed\x12;\n" +
 	"\x1areserved_memory_bytes_used\x18\x02 \x01(\x04R\x17reservedMemoryBytesUsed\x12\x14\n" +
@@ -727,7 +736,8 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\raverage_noise\x18\a \x01(\x01R\faverageNoise\x12 \n" +
 	"\fis_disk_full\x182 \x01(\bR\n" +
 	"isDiskFull\x12\x1e\n" +
-	"\vis_disk_low\x183 \x01(\bR\tisDiskLow\x12#\n" +
+	"\vis_disk_low\x183 \x01(\bR\tisDiskLow\x12,\n" +
+	"\x12disk_reserve_bytes\x184 \x01(\x04R\x10diskReserveBytes\x12#\n" +
 	"\rneighbor_cpus\x18< \x01(\x01R\fneighborCpus\x12*\n" +
 	"\x11disk_queue_length\x18? \x01(\x01R\x0fdiskQueueLength\x12#\n" +
 	"\rcompute_speed\x18= \x01(\x01R\fcomputeSpeed\x125\n" +

@@ -589,6 +589,8 @@ type JobRecord struct {
 	RestoredIncarnation uint64 `protobuf:"varint,141,opt,name=restored_incarnation,json=restoredIncarnation" json:"restored_incarnation,omitempty"`
 	// The copies of the job's checkpoint that were given up to make space for the next.
 	SurplusCopies []*SurplusCopy `protobuf:"bytes,142,rep,name=surplus_copies,json=surplusCopies" json:"surplus_copies,omitempty"`
+	// The bytes that the next cut is expected to add to one copy of all rank images. Unset until a cut has measured them.
+	ChangeBytes *uint64 `protobuf:"varint,144,opt,name=change_bytes,json=changeBytes" json:"change_bytes,omitempty"`
 	// The newest incarnation that has committed the cut before a requested stop.
 	StopCutIncarnation uint64 `protobuf:"varint,143,opt,name=stop_cut_incarnation,json=stopCutIncarnation" json:"stop_cut_incarnation,omitempty"`
 	// The newest incarnation that ended without saving all of its work.
@@ -800,6 +802,13 @@ func (x *JobRecord) GetSurplusCopies() []*SurplusCopy {
 		return x.SurplusCopies
 	}
 	return nil
+}
+
+func (x *JobRecord) GetChangeBytes() uint64 {
+	if x != nil && x.ChangeBytes != nil {
+		return *x.ChangeBytes
+	}
+	return 0
 }
 
 func (x *JobRecord) GetStopCutIncarnation() uint64 {
@@ -1205,7 +1214,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
 	"quarantine\x127\n" +
-	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xf3\v\n" +
+	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\x9e\f\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1232,7 +1241,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x12has_admin_priority\x18x \x01(\bR\x10hasAdminPriority\x12C\n" +
 	"\x12aborted_generation\x18\x8c\x01 \x01(\v2\x13.gang.v1.GenerationR\x11abortedGeneration\x122\n" +
 	"\x14restored_incarnation\x18\x8d\x01 \x01(\x04R\x13restoredIncarnation\x12B\n" +
-	"\x0esurplus_copies\x18\x8e\x01 \x03(\v2\x1a.gang.state.v1.SurplusCopyR\rsurplusCopies\x121\n" +
+	"\x0esurplus_copies\x18\x8e\x01 \x03(\v2\x1a.gang.state.v1.SurplusCopyR\rsurplusCopies\x12)\n" +
+	"\fchange_bytes\x18\x90\x01 \x01(\x04B\x05\xaa\x01\x02\b\x01R\vchangeBytes\x121\n" +
 	"\x14stop_cut_incarnation\x18\x8f\x01 \x01(\x04R\x12stopCutIncarnation\x127\n" +
 	"\x17rolled_back_incarnation\x18\x90\x03 \x01(\x04R\x15rolledBackIncarnation\x128\n" +
 	"\tsave_time\x18\x91\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bsaveTime\x120\n" +
