@@ -279,9 +279,16 @@ type Whiteout struct {
 	// Also hidden: anything but a directory whose modification time is in this range.
 	OwnTimes *TimeRange `protobuf:"bytes,3,opt,name=own_times,json=ownTimes,proto3" json:"own_times,omitempty"`
 	// The whiteouts of the entries of the directories that had this name, sorted by name. A directory that the job puts there inherits them.
-	Children      []*Whiteout `protobuf:"bytes,50,rep,name=children,proto3" json:"children,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Children []*Whiteout `protobuf:"bytes,50,rep,name=children,proto3" json:"children,omitempty"`
+	// When the job last removed, renamed or replaced the name, in a job that publishes files. 0 if it has only imported the name.
+	Sequence uint64 `protobuf:"fixed64,140,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The inodes that had the name when the job last took it from an input, and from a file of its own. Other names may still lead to them.
+	InputInode  uint64 `protobuf:"varint,141,opt,name=input_inode,json=inputInode,proto3" json:"input_inode,omitempty"`
+	OutputInode uint64 `protobuf:"varint,142,opt,name=output_inode,json=outputInode,proto3" json:"output_inode,omitempty"`
+	// The job renamed that input, which only one of several programs can do.
+	IsInputRenamed bool `protobuf:"varint,143,opt,name=is_input_renamed,json=isInputRenamed,proto3" json:"is_input_renamed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Whiteout) Reset() {
@@ -340,6 +347,34 @@ func (x *Whiteout) GetChildren() []*Whiteout {
 		return x.Children
 	}
 	return nil
+}
+
+func (x *Whiteout) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Whiteout) GetInputInode() uint64 {
+	if x != nil {
+		return x.InputInode
+	}
+	return 0
+}
+
+func (x *Whiteout) GetOutputInode() uint64 {
+	if x != nil {
+		return x.OutputInode
+	}
+	return 0
+}
+
+func (x *Whiteout) GetIsInputRenamed() bool {
+	if x != nil {
+		return x.IsInputRenamed
+	}
+	return false
 }
 
 type TimeRange struct {
@@ -1619,6 +1654,13 @@ type Entry struct {
 	// For an input that comes from a live base: the fields of its LiveState, with which a resume joins its hard links again.
 	HardLinkKey uint64       `protobuf:"fixed64,112,opt,name=hard_link_key,json=hardLinkKey,proto3" json:"hard_link_key,omitempty"`
 	UnseenLinks *UnseenLinks `protobuf:"bytes,113,opt,name=unseen_links,json=unseenLinks,proto3" json:"unseen_links,omitempty"`
+	// For a removal: the job has renamed the input. renamed_path is a job path of its inode, unless that has none any more.
+	IsRenamed   bool   `protobuf:"varint,140,opt,name=is_renamed,json=isRenamed,proto3" json:"is_renamed,omitempty"`
+	RenamedPath []byte `protobuf:"bytes,141,opt,name=renamed_path,json=renamedPath,proto3" json:"renamed_path,omitempty"`
+	// For an output: the job has removed or renamed replaced_input, and put this entry at the free name.
+	FollowsRemoval bool `protobuf:"varint,142,opt,name=follows_removal,json=followsRemoval,proto3" json:"follows_removal,omitempty"`
+	// For an output: it was published before, and is listed only to join it with its other hard links. It is skipped if its path has changed.
+	IsRelinked bool `protobuf:"varint,143,opt,name=is_relinked,json=isRelinked,proto3" json:"is_relinked,omitempty"`
 	// For an input that comes from a live base: the job had read another version under a lock that it still held at its first change.
 	HasChangedUnderLock bool `protobuf:"varint,130,opt,name=has_changed_under_lock,json=hasChangedUnderLock,proto3" json:"has_changed_under_lock,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1905,6 +1947,34 @@ func (x *Entry) GetUnseenLinks() *UnseenLinks {
 		return x.UnseenLinks
 	}
 	return nil
+}
+
+func (x *Entry) GetIsRenamed() bool {
+	if x != nil {
+		return x.IsRenamed
+	}
+	return false
+}
+
+func (x *Entry) GetRenamedPath() []byte {
+	if x != nil {
+		return x.RenamedPath
+	}
+	return nil
+}
+
+func (x *Entry) GetFollowsRemoval() bool {
+	if x != nil {
+		return x.FollowsRemoval
+	}
+	return false
+}
+
+func (x *Entry) GetIsRelinked() bool {
+	if x != nil {
+		return x.IsRelinked
+	}
+	return false
 }
 
 func (x *Entry) GetHasChangedUnderLock() bool {
@@ -2214,12 +2284,17 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12\x1d\n" +
 	"\n" +
-	"birth_time\x18\x03 \x01(\x10R\tbirthTime\"\xa8\x01\n" +
+	"birth_time\x18\x03 \x01(\x10R\tbirthTime\"\xb6\x02\n" +
 	"\bWhiteout\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\x06R\ffingerprints\x122\n" +
 	"\town_times\x18\x03 \x01(\v2\x15.gang.jobfs.TimeRangeR\bownTimes\x120\n" +
-	"\bchildren\x182 \x03(\v2\x14.gang.jobfs.WhiteoutR\bchildren\"5\n" +
+	"\bchildren\x182 \x03(\v2\x14.gang.jobfs.WhiteoutR\bchildren\x12\x1b\n" +
+	"\bsequence\x18\x8c\x01 \x01(\x06R\bsequence\x12 \n" +
+	"\vinput_inode\x18\x8d\x01 \x01(\x04R\n" +
+	"inputInode\x12\"\n" +
+	"\foutput_inode\x18\x8e\x01 \x01(\x04R\voutputInode\x12)\n" +
+	"\x10is_input_renamed\x18\x8f\x01 \x01(\bR\x0eisInputRenamed\"5\n" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x10R\x04last\"\xd3\x04\n" +
@@ -2336,7 +2411,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vis_appended\x18\x05 \x01(\bR\n" +
 	"isAppended\x12#\n" +
-	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\xbf\v\n" +
+	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\xcf\f\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -2377,7 +2452,13 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\n" +
 	"tail_start\x18o \x01(\x04R\ttailStart\x12\"\n" +
 	"\rhard_link_key\x18p \x01(\x06R\vhardLinkKey\x12:\n" +
-	"\funseen_links\x18q \x01(\v2\x17.gang.jobfs.UnseenLinksR\vunseenLinks\x124\n" +
+	"\funseen_links\x18q \x01(\v2\x17.gang.jobfs.UnseenLinksR\vunseenLinks\x12\x1e\n" +
+	"\n" +
+	"is_renamed\x18\x8c\x01 \x01(\bR\tisRenamed\x12\"\n" +
+	"\frenamed_path\x18\x8d\x01 \x01(\fR\vrenamedPath\x12(\n" +
+	"\x0ffollows_removal\x18\x8e\x01 \x01(\bR\x0efollowsRemoval\x12 \n" +
+	"\vis_relinked\x18\x8f\x01 \x01(\bR\n" +
+	"isRelinked\x124\n" +
 	"\x16has_changed_under_lock\x18\x82\x01 \x01(\bR\x13hasChangedUnderLockB\v\n" +
 	"\t_group_idB\x10\n" +
 	"\x0e_append_offset\"\x9d\x02\n" +

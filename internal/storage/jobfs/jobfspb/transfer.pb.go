@@ -41,6 +41,7 @@ type Record struct {
 	//	*Record_Note
 	//	*Record_Superseded
 	//	*Record_DirectoryMove
+	//	*Record_OutputRemoval
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// With end_of_file, in an input stream: Entry.content_digest.
 	ContentDigest []byte `protobuf:"bytes,10,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
@@ -202,6 +203,15 @@ func (x *Record) GetDirectoryMove() *DirectoryMove {
 	return nil
 }
 
+func (x *Record) GetOutputRemoval() *Entry {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_OutputRemoval); ok {
+			return x.OutputRemoval
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetContentDigest() []byte {
 	if x != nil {
 		return x.ContentDigest
@@ -273,6 +283,11 @@ type Record_DirectoryMove struct {
 	DirectoryMove *DirectoryMove `protobuf:"bytes,51,opt,name=directory_move,json=directoryMove,proto3,oneof"`
 }
 
+type Record_OutputRemoval struct {
+	// The job path at which the job has removed its own file or directory from a live base. version_key differs for a later removal.
+	OutputRemoval *Entry `protobuf:"bytes,52,opt,name=output_removal,json=outputRemoval,proto3,oneof"`
+}
+
 func (*Record_Header_) isRecord_Kind() {}
 
 func (*Record_Entry) isRecord_Kind() {}
@@ -299,6 +314,8 @@ func (*Record_Superseded) isRecord_Kind() {}
 
 func (*Record_DirectoryMove) isRecord_Kind() {}
 
+func (*Record_OutputRemoval) isRecord_Kind() {}
+
 // OutputRecord is what an output directory stores of the transfers of a job that may continue, so that a
 // later transfer can undo them. It is written before the changes that it describes.
 type OutputRecord struct {
@@ -316,12 +333,15 @@ type OutputRecord struct {
 	FollowedLinks []*Entry `protobuf:"bytes,4,rep,name=followed_links,json=followedLinks,proto3" json:"followed_links,omitempty"`
 	// The roots in which output was written. Local paths in them are absolute.
 	WrittenRoots [][]byte `protobuf:"bytes,5,rep,name=written_roots,json=writtenRoots,proto3" json:"written_roots,omitempty"`
-	// Identify the inputs whose removal is complete. Whatever has come to their paths since is not the job's to remove.
+	// Identify the removals and the changes of attributes that are complete. What others have done to their paths since stays.
 	AppliedRemovals []uint64 `protobuf:"fixed64,6,rep,packed,name=applied_removals,json=appliedRemovals,proto3" json:"applied_removals,omitempty"`
 	// The local paths of the hard links that dirformat.GetOriginalName describes.
 	Originals [][]byte `protobuf:"bytes,30,rep,name=originals,proto3" json:"originals,omitempty"`
 	// The appends that a transfer has begun, with their local path and append_offset.
-	Appends       []*OutputRecord_Mark `protobuf:"bytes,31,rep,name=appends,proto3" json:"appends,omitempty"`
+	Appends []*OutputRecord_Mark `protobuf:"bytes,31,rep,name=appends,proto3" json:"appends,omitempty"`
+	Tails   []*OutputRecord_Tail `protobuf:"bytes,32,rep,name=tails,proto3" json:"tails,omitempty"`
+	// The key of the job's lease. Empty in the records of earlier releases.
+	JobKey        string `protobuf:"bytes,33,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +446,20 @@ func (x *OutputRecord) GetAppends() []*OutputRecord_Mark {
 	return nil
 }
 
+func (x *OutputRecord) GetTails() []*OutputRecord_Tail {
+	if x != nil {
+		return x.Tails
+	}
+	return nil
+}
+
+func (x *OutputRecord) GetJobKey() string {
+	if x != nil {
+		return x.JobKey
+	}
+	return ""
+}
+
 type Record_Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -522,8 +556,10 @@ type Record_Update struct {
 	Mode             uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
 	ModificationTime int64                  `protobuf:"varint,3,opt,name=modification_time,json=modificationTime,proto3" json:"modification_time,omitempty"`
 	GroupId          *uint32                `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Differs if the job sets the same attributes again.
+	Version       uint64 `protobuf:"fixed64,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record_Update) Reset() {
@@ -584,6 +620,13 @@ func (x *Record_Update) GetGroupId() uint32 {
 	return 0
 }
 
+func (x *Record_Update) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type OutputRecord_Mark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The local path, type, size and modification time.
@@ -637,12 +680,82 @@ func (x *OutputRecord_Mark) GetOrigin() uint32 {
 	return 0
 }
 
+// Tail is the part of the job's appends to a path that has arrived there. Someone may have taken that file away since.
+type OutputRecord_Tail struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LocalPath []byte                 `protobuf:"bytes,1,opt,name=local_path,json=localPath,proto3" json:"local_path,omitempty"`
+	// Entry.tail_start.
+	Start         uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Length        uint64 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Hash          uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputRecord_Tail) Reset() {
+	*x = OutputRecord_Tail{}
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputRecord_Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputRecord_Tail) ProtoMessage() {}
+
+func (x *OutputRecord_Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputRecord_Tail.ProtoReflect.Descriptor instead.
+func (*OutputRecord_Tail) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *OutputRecord_Tail) GetLocalPath() []byte {
+	if x != nil {
+		return x.LocalPath
+	}
+	return nil
+}
+
+func (x *OutputRecord_Tail) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *OutputRecord_Tail) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *OutputRecord_Tail) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 var File_internal_storage_jobfs_jobfspb_transfer_proto protoreflect.FileDescriptor
 
 const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"-internal/storage/jobfs/jobfspb/transfer.proto\x12\n" +
-	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\x84\b\n" +
+	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xda\b\n" +
 	"\x06Record\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.gang.jobfs.Record.HeaderH\x00R\x06header\x12)\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.gang.jobfs.EntryH\x00R\x05entry\x12-\n" +
@@ -659,7 +772,8 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x182 \x01(\v2\x11.gang.jobfs.EntryH\x00R\n" +
 	"superseded\x12B\n" +
-	"\x0edirectory_move\x183 \x01(\v2\x19.gang.jobfs.DirectoryMoveH\x00R\rdirectoryMove\x12%\n" +
+	"\x0edirectory_move\x183 \x01(\v2\x19.gang.jobfs.DirectoryMoveH\x00R\rdirectoryMove\x12:\n" +
+	"\x0eoutput_removal\x184 \x01(\v2\x11.gang.jobfs.EntryH\x00R\routputRemoval\x12%\n" +
 	"\x0econtent_digest\x18\n" +
 	" \x01(\fR\rcontentDigest\x1a\xec\x01\n" +
 	"\x06Header\x12%\n" +
@@ -672,14 +786,15 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\x0fdefers_removals\x18\x06 \x01(\bR\x0edefersRemovals\x12\x1f\n" +
 	"\ventry_count\x18\a \x01(\rR\n" +
 	"entryCountB\r\n" +
-	"\v_stdin_sizeJ\x04\b\x03\x10\x04\x1a\x9f\x01\n" +
+	"\v_stdin_sizeJ\x04\b\x03\x10\x04\x1a\xb9\x01\n" +
 	"\x06Update\x12'\n" +
 	"\x05input\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\x05input\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12+\n" +
 	"\x11modification_time\x18\x03 \x01(\x03R\x10modificationTime\x12\x1e\n" +
-	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
+	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x06R\aversionB\v\n" +
 	"\t_group_idB\x06\n" +
-	"\x04kind\"\xce\x04\n" +
+	"\x04kind\"\x85\x06\n" +
 	"\fOutputRecord\x12.\n" +
 	"\x13followed_move_count\x183 \x01(\rR\x11followedMoveCount\x128\n" +
 	"\x0epublished_logs\x184 \x03(\v2\x11.gang.jobfs.EntryR\rpublishedLogs\x12<\n" +
@@ -690,10 +805,18 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\rwritten_roots\x18\x05 \x03(\fR\fwrittenRoots\x12)\n" +
 	"\x10applied_removals\x18\x06 \x03(\x06R\x0fappliedRemovals\x12\x1c\n" +
 	"\toriginals\x18\x1e \x03(\fR\toriginals\x127\n" +
-	"\aappends\x18\x1f \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\aappends\x1aK\n" +
+	"\aappends\x18\x1f \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\aappends\x123\n" +
+	"\x05tails\x18  \x03(\v2\x1d.gang.jobfs.OutputRecord.TailR\x05tails\x12\x17\n" +
+	"\ajob_key\x18! \x01(\tR\x06jobKey\x1aK\n" +
 	"\x04Mark\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\aversion\x12\x16\n" +
-	"\x06origin\x18\x02 \x01(\rR\x06originB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
+	"\x06origin\x18\x02 \x01(\rR\x06origin\x1ag\n" +
+	"\x04Tail\x12\x1d\n" +
+	"\n" +
+	"local_path\x18\x01 \x01(\fR\tlocalPath\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\x06R\x04hashB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
 
 var (
 	file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescOnce sync.Once
@@ -707,37 +830,40 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP() []byte {
 	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescData
 }
 
-var file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_storage_jobfs_jobfspb_transfer_proto_goTypes = []any{
 	(*Record)(nil),            // 0: gang.jobfs.Record
 	(*OutputRecord)(nil),      // 1: gang.jobfs.OutputRecord
 	(*Record_Header)(nil),     // 2: gang.jobfs.Record.Header
 	(*Record_Update)(nil),     // 3: gang.jobfs.Record.Update
 	(*OutputRecord_Mark)(nil), // 4: gang.jobfs.OutputRecord.Mark
-	(*Entry)(nil),             // 5: gang.jobfs.Entry
-	(*DirectoryMove)(nil),     // 6: gang.jobfs.DirectoryMove
+	(*OutputRecord_Tail)(nil), // 5: gang.jobfs.OutputRecord.Tail
+	(*Entry)(nil),             // 6: gang.jobfs.Entry
+	(*DirectoryMove)(nil),     // 7: gang.jobfs.DirectoryMove
 }
 var file_internal_storage_jobfs_jobfspb_transfer_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Record.header:type_name -> gang.jobfs.Record.Header
-	5,  // 1: gang.jobfs.Record.entry:type_name -> gang.jobfs.Entry
-	5,  // 2: gang.jobfs.Record.removal:type_name -> gang.jobfs.Entry
+	6,  // 1: gang.jobfs.Record.entry:type_name -> gang.jobfs.Entry
+	6,  // 2: gang.jobfs.Record.removal:type_name -> gang.jobfs.Entry
 	3,  // 3: gang.jobfs.Record.update:type_name -> gang.jobfs.Record.Update
-	5,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
-	5,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
-	6,  // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
-	5,  // 7: gang.jobfs.OutputRecord.published_logs:type_name -> gang.jobfs.Entry
-	5,  // 8: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
-	4,  // 9: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
-	3,  // 10: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
-	5,  // 11: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
-	4,  // 12: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
-	5,  // 13: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
-	5,  // 14: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
+	6,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
+	7,  // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
+	6,  // 7: gang.jobfs.Record.output_removal:type_name -> gang.jobfs.Entry
+	6,  // 8: gang.jobfs.OutputRecord.published_logs:type_name -> gang.jobfs.Entry
+	6,  // 9: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
+	4,  // 10: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
+	3,  // 11: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
+	6,  // 12: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
+	4,  // 13: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
+	5,  // 14: gang.jobfs.OutputRecord.tails:type_name -> gang.jobfs.OutputRecord.Tail
+	6,  // 15: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
+	6,  // 16: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_transfer_proto_init() }
@@ -760,6 +886,7 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_init() {
 		(*Record_Note)(nil),
 		(*Record_Superseded)(nil),
 		(*Record_DirectoryMove)(nil),
+		(*Record_OutputRemoval)(nil),
 	}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3].OneofWrappers = []any{}
@@ -769,7 +896,7 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
