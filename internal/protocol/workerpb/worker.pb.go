@@ -1074,11 +1074,12 @@ func (x *Save) GetCoordinator() string {
 	return ""
 }
 
-// Redirect replaces the replica hosts of the images that a running Save or Presave has not finished. It is answered at once.
+// Redirect replaces the replica hosts of the images that a running Save or Presave has not finished, or repeats their
+// failed transfers. It is answered at once, and for each index the one with the highest Command.sequence is in force.
 type Redirect struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation uint64                 `protobuf:"varint,1,opt,name=operation" json:"operation,omitempty"`
-	// By rank.
+	// By PendingCopy.index.
 	Replicas map[uint32]string `protobuf:"bytes,2,rep,name=replicas" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Their control addresses, by name.
 	Addresses     map[string]string `protobuf:"bytes,3,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -2524,7 +2525,8 @@ type Report struct {
 	// From the coordinator's host.
 	PublicationDemand PublicationDemand `protobuf:"varint,770,opt,name=publication_demand,json=publicationDemand,enum=gang.worker.v1.PublicationDemand" json:"publication_demand,omitempty"`
 	// From the coordinator's host: a client holds back output until its commit.
-	IsOutputHeld  bool `protobuf:"varint,771,opt,name=is_output_held,json=isOutputHeld" json:"is_output_held,omitempty"`
+	IsOutputHeld  bool           `protobuf:"varint,771,opt,name=is_output_held,json=isOutputHeld" json:"is_output_held,omitempty"`
+	PendingCopies []*PendingCopy `protobuf:"bytes,390,rep,name=pending_copies,json=pendingCopies" json:"pending_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2643,6 +2645,95 @@ func (x *Report) GetIsOutputHeld() bool {
 	return false
 }
 
+func (x *Report) GetPendingCopies() []*PendingCopy {
+	if x != nil {
+		return x.PendingCopies
+	}
+	return nil
+}
+
+// PendingCopy is a second copy that a running Save or Presave has begun and not finished.
+type PendingCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Into the plan's rank_replicas. Their length stands for directory_replica. A host's volume shares the index of one of its ranks.
+	Index uint32 `protobuf:"varint,1,opt,name=index" json:"index,omitempty"`
+	// The Command.sequence of the Save, Presave or Redirect that chose the replica host.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
+	// Of the whole images, or of their bases while they are written.
+	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
+	// Report.transferred_bytes for the rank's image alone, or 0 if that is unknown.
+	TransferredBytes uint64 `protobuf:"varint,4,opt,name=transferred_bytes,json=transferredBytes" json:"transferred_bytes,omitempty"`
+	// Set if the replica host has failed. The images then wait for a Redirect.
+	Failure       *Failure `protobuf:"bytes,5,opt,name=failure" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingCopy) Reset() {
+	*x = PendingCopy{}
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingCopy) ProtoMessage() {}
+
+func (x *PendingCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingCopy.ProtoReflect.Descriptor instead.
+func (*PendingCopy) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *PendingCopy) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PendingCopy) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *PendingCopy) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *PendingCopy) GetTransferredBytes() uint64 {
+	if x != nil {
+		return x.TransferredBytes
+	}
+	return 0
+}
+
+func (x *PendingCopy) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 type RankExit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rank  uint32                 `protobuf:"varint,1,opt,name=rank" json:"rank,omitempty"`
@@ -2662,7 +2753,7 @@ type RankExit struct {
 
 func (x *RankExit) Reset() {
 	*x = RankExit{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2765,7 @@ func (x *RankExit) String() string {
 func (*RankExit) ProtoMessage() {}
 
 func (x *RankExit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2778,7 @@ func (x *RankExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankExit.ProtoReflect.Descriptor instead.
 func (*RankExit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RankExit) GetRank() uint32 {
@@ -2749,7 +2840,7 @@ type HostFileList struct {
 
 func (x *HostFileList) Reset() {
 	*x = HostFileList{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2852,7 @@ func (x *HostFileList) String() string {
 func (*HostFileList) ProtoMessage() {}
 
 func (x *HostFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2865,7 @@ func (x *HostFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
 func (*HostFileList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HostFileList) GetDigests() [][]byte {
@@ -2801,7 +2892,7 @@ type ReadHostFileRequest struct {
 
 func (x *ReadHostFileRequest) Reset() {
 	*x = ReadHostFileRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2904,7 @@ func (x *ReadHostFileRequest) String() string {
 func (*ReadHostFileRequest) ProtoMessage() {}
 
 func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2917,7 @@ func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
@@ -2853,7 +2944,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2956,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[35]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2969,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -2906,7 +2997,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3009,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3022,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -2965,7 +3056,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3068,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3081,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -3018,7 +3109,7 @@ type HostFileList_DataSet struct {
 
 func (x *HostFileList_DataSet) Reset() {
 	*x = HostFileList_DataSet{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[44]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3121,7 @@ func (x *HostFileList_DataSet) String() string {
 func (*HostFileList_DataSet) ProtoMessage() {}
 
 func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[44]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3134,7 @@ func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList_DataSet.ProtoReflect.Descriptor instead.
 func (*HostFileList_DataSet) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *HostFileList_DataSet) GetDigest() []byte {
@@ -3249,7 +3340,7 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\x12\x1a\n" +
 	"\breporter\x18\x06 \x01(\tR\breporter\x121\n" +
 	"\x15is_replica_disk_fault\x18\x14 \x01(\bR\x12isReplicaDiskFault\x12$\n" +
-	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xe0\x04\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xa5\x05\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
@@ -3263,7 +3354,15 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x14may_overflow_staging\x18\x15 \x01(\bR\x12mayOverflowStaging\x12)\n" +
 	"\x10needs_prestaging\x18Z \x01(\bR\x0fneedsPrestaging\x12Q\n" +
 	"\x12publication_demand\x18\x82\x06 \x01(\x0e2!.gang.worker.v1.PublicationDemandR\x11publicationDemand\x12%\n" +
-	"\x0eis_output_held\x18\x83\x06 \x01(\bR\fisOutputHeld\"\xff\x01\n" +
+	"\x0eis_output_held\x18\x83\x06 \x01(\bR\fisOutputHeld\x12C\n" +
+	"\x0epending_copies\x18\x86\x03 \x03(\v2\x1b.gang.worker.v1.PendingCopyR\rpendingCopies\"\xbe\x01\n" +
+	"\vPendingCopy\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12+\n" +
+	"\x11transferred_bytes\x18\x04 \x01(\x04R\x10transferredBytes\x121\n" +
+	"\afailure\x18\x05 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\"\xff\x01\n" +
 	"\bRankExit\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\x05R\x04code\x12 \n" +
@@ -3325,7 +3424,7 @@ func file_internal_protocol_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(PublicationDemand)(0),          // 1: gang.worker.v1.PublicationDemand
@@ -3361,44 +3460,45 @@ var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(*VolumeCopies)(nil),            // 31: gang.worker.v1.VolumeCopies
 	(*Failure)(nil),                 // 32: gang.worker.v1.Failure
 	(*Report)(nil),                  // 33: gang.worker.v1.Report
-	(*RankExit)(nil),                // 34: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 35: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 36: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 37: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 38: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 39: gang.worker.v1.ReadStdinRequest
-	nil,                             // 40: gang.worker.v1.PackedFields.ImagesEntry
-	nil,                             // 41: gang.worker.v1.PackedFields.ReplicasEntry
-	nil,                             // 42: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 43: gang.worker.v1.Redirect.ReplicasEntry
-	nil,                             // 44: gang.worker.v1.Redirect.AddressesEntry
-	nil,                             // 45: gang.worker.v1.Result.PidsEntry
-	(*HostFileList_DataSet)(nil),    // 46: gang.worker.v1.HostFileList.DataSet
-	(*gangpb.JobIncarnation)(nil),   // 47: gang.v1.JobIncarnation
-	(*vnetpb.GatewayRequest)(nil),   // 48: gang.vnet.v1.GatewayRequest
-	(*gangpb.SavedImage)(nil),       // 49: gang.v1.SavedImage
-	(*gangpb.Job)(nil),              // 50: gang.v1.Job
-	(*gangpb.JobSignal)(nil),        // 51: gang.v1.JobSignal
-	(*gangpb.CheckpointPlan)(nil),   // 52: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 53: google.protobuf.Duration
-	(*stragglerpb.Restraint)(nil),   // 54: gang.straggler.v1.Restraint
-	(*vnetpb.StreamCounters)(nil),   // 55: gang.vnet.v1.StreamCounters
-	(*gangpb.PrepareTimes)(nil),     // 56: gang.v1.PrepareTimes
-	(*gangpb.Cause)(nil),            // 57: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 58: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 59: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 60: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 61: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 62: gang.v1.LogRecord
-	(*emptypb.Empty)(nil),           // 63: google.protobuf.Empty
-	(*gangpb.Chunk)(nil),            // 64: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 65: gang.pmi.v1.BarrierResponse
-	(*vnetpb.GatewayResponse)(nil),  // 66: gang.vnet.v1.GatewayResponse
+	(*PendingCopy)(nil),             // 34: gang.worker.v1.PendingCopy
+	(*RankExit)(nil),                // 35: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 36: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 37: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 38: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 39: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 40: gang.worker.v1.ReadStdinRequest
+	nil,                             // 41: gang.worker.v1.PackedFields.ImagesEntry
+	nil,                             // 42: gang.worker.v1.PackedFields.ReplicasEntry
+	nil,                             // 43: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 44: gang.worker.v1.Redirect.ReplicasEntry
+	nil,                             // 45: gang.worker.v1.Redirect.AddressesEntry
+	nil,                             // 46: gang.worker.v1.Result.PidsEntry
+	(*HostFileList_DataSet)(nil),    // 47: gang.worker.v1.HostFileList.DataSet
+	(*gangpb.JobIncarnation)(nil),   // 48: gang.v1.JobIncarnation
+	(*vnetpb.GatewayRequest)(nil),   // 49: gang.vnet.v1.GatewayRequest
+	(*gangpb.SavedImage)(nil),       // 50: gang.v1.SavedImage
+	(*gangpb.Job)(nil),              // 51: gang.v1.Job
+	(*gangpb.JobSignal)(nil),        // 52: gang.v1.JobSignal
+	(*gangpb.CheckpointPlan)(nil),   // 53: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 54: google.protobuf.Duration
+	(*stragglerpb.Restraint)(nil),   // 55: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 56: gang.vnet.v1.StreamCounters
+	(*gangpb.PrepareTimes)(nil),     // 57: gang.v1.PrepareTimes
+	(*gangpb.Cause)(nil),            // 58: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 59: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 60: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 61: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 62: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 63: gang.v1.LogRecord
+	(*emptypb.Empty)(nil),           // 64: google.protobuf.Empty
+	(*gangpb.Chunk)(nil),            // 65: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 66: gang.pmi.v1.BarrierResponse
+	(*vnetpb.GatewayResponse)(nil),  // 67: gang.vnet.v1.GatewayResponse
 }
 var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
-	47, // 0: gang.worker.v1.CallGatewayRequest.job:type_name -> gang.v1.JobIncarnation
-	48, // 1: gang.worker.v1.CallGatewayRequest.request:type_name -> gang.vnet.v1.GatewayRequest
-	47, // 2: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	48, // 0: gang.worker.v1.CallGatewayRequest.job:type_name -> gang.v1.JobIncarnation
+	49, // 1: gang.worker.v1.CallGatewayRequest.request:type_name -> gang.vnet.v1.GatewayRequest
+	48, // 2: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
 	4,  // 3: gang.worker.v1.Command.packed:type_name -> gang.worker.v1.PackedFields
 	5,  // 4: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
 	6,  // 5: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
@@ -3420,86 +3520,88 @@ var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
 	14, // 21: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
 	25, // 22: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
 	12, // 23: gang.worker.v1.Command.redirect:type_name -> gang.worker.v1.Redirect
-	40, // 24: gang.worker.v1.PackedFields.images:type_name -> gang.worker.v1.PackedFields.ImagesEntry
-	41, // 25: gang.worker.v1.PackedFields.replicas:type_name -> gang.worker.v1.PackedFields.ReplicasEntry
-	49, // 26: gang.worker.v1.PackedFields.volumes:type_name -> gang.v1.SavedImage
-	50, // 27: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	50, // 28: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	51, // 29: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
-	52, // 30: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	53, // 31: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	42, // 32: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	43, // 33: gang.worker.v1.Redirect.replicas:type_name -> gang.worker.v1.Redirect.ReplicasEntry
-	44, // 34: gang.worker.v1.Redirect.addresses:type_name -> gang.worker.v1.Redirect.AddressesEntry
-	52, // 35: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
-	53, // 36: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	53, // 37: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	50, // 38: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	41, // 24: gang.worker.v1.PackedFields.images:type_name -> gang.worker.v1.PackedFields.ImagesEntry
+	42, // 25: gang.worker.v1.PackedFields.replicas:type_name -> gang.worker.v1.PackedFields.ReplicasEntry
+	50, // 26: gang.worker.v1.PackedFields.volumes:type_name -> gang.v1.SavedImage
+	51, // 27: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	51, // 28: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	52, // 29: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
+	53, // 30: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	54, // 31: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	43, // 32: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	44, // 33: gang.worker.v1.Redirect.replicas:type_name -> gang.worker.v1.Redirect.ReplicasEntry
+	45, // 34: gang.worker.v1.Redirect.addresses:type_name -> gang.worker.v1.Redirect.AddressesEntry
+	53, // 35: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	54, // 36: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	54, // 37: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	51, // 38: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
 	29, // 39: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
 	20, // 40: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	53, // 41: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	53, // 42: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	50, // 43: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	53, // 44: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	51, // 45: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	53, // 46: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	54, // 47: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	54, // 41: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	54, // 42: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	51, // 43: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	54, // 44: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	52, // 45: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	54, // 46: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	55, // 47: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
 	32, // 48: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	45, // 49: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	55, // 50: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	46, // 49: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	56, // 50: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
 	29, // 51: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	49, // 52: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	49, // 53: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	49, // 54: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	49, // 55: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	50, // 52: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	50, // 53: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	50, // 54: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	50, // 55: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
 	32, // 56: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
 	27, // 57: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
 	20, // 58: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
 	17, // 59: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	56, // 60: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	49, // 61: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	57, // 60: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	50, // 61: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
 	30, // 62: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
 	31, // 63: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
 	0,  // 64: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	57, // 65: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	58, // 66: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	59, // 67: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	34, // 68: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	53, // 69: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	58, // 65: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	59, // 66: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	60, // 67: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	35, // 68: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	54, // 69: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
 	32, // 70: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
 	1,  // 71: gang.worker.v1.Report.publication_demand:type_name -> gang.worker.v1.PublicationDemand
-	60, // 72: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	46, // 73: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
-	47, // 74: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	47, // 75: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	61, // 76: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	47, // 77: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	62, // 78: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	47, // 79: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	49, // 80: gang.worker.v1.PackedFields.ImagesEntry.value:type_name -> gang.v1.SavedImage
-	3,  // 81: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	47, // 82: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	47, // 83: gang.worker.v1.Worker.CheckIntegrity:input_type -> gang.v1.JobIncarnation
-	47, // 84: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	36, // 85: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	37, // 86: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	38, // 87: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	39, // 88: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	2,  // 89: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
-	28, // 90: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	33, // 91: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	63, // 92: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
-	35, // 93: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	64, // 94: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	65, // 95: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	63, // 96: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	64, // 97: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	66, // 98: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
-	90, // [90:99] is the sub-list for method output_type
-	81, // [81:90] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	34, // 72: gang.worker.v1.Report.pending_copies:type_name -> gang.worker.v1.PendingCopy
+	32, // 73: gang.worker.v1.PendingCopy.failure:type_name -> gang.worker.v1.Failure
+	61, // 74: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	47, // 75: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
+	48, // 76: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	48, // 77: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	62, // 78: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	48, // 79: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	63, // 80: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	48, // 81: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	50, // 82: gang.worker.v1.PackedFields.ImagesEntry.value:type_name -> gang.v1.SavedImage
+	3,  // 83: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	48, // 84: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	48, // 85: gang.worker.v1.Worker.CheckIntegrity:input_type -> gang.v1.JobIncarnation
+	48, // 86: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	37, // 87: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	38, // 88: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	39, // 89: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	40, // 90: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	2,  // 91: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
+	28, // 92: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	33, // 93: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	64, // 94: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
+	36, // 95: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	65, // 96: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	66, // 97: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	64, // 98: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	65, // 99: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	67, // 100: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
+	92, // [92:101] is the sub-list for method output_type
+	83, // [83:92] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }
@@ -3535,7 +3637,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_workerpb_worker_proto_rawDesc), len(file_internal_protocol_workerpb_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -620,8 +620,10 @@ type Pin struct {
 	Generation *Generation            `protobuf:"bytes,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// In a PinRecord: the lowest generation with which the image was pinned. Zero if it is unknown.
 	FirstGeneration *Generation `protobuf:"bytes,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a Request: the image is kept only as a base for the next one of its lineage, and is in no PinRecord.
+	IsProvisional bool `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pin) Reset() {
@@ -673,6 +675,13 @@ func (x *Pin) GetFirstGeneration() *Generation {
 		return x.FirstGeneration
 	}
 	return nil
+}
+
+func (x *Pin) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
 }
 
 // Demand asks the sender of a Pin to Put blocks, on other connections.
@@ -1031,13 +1040,14 @@ const file_internal_storage_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"first_page\x18\x02 \x01(\x04R\tfirstPage\x12\x1d\n" +
 	"\n" +
-	"page_count\x18\x03 \x01(\x04R\tpageCount\"\xa4\x01\n" +
+	"page_count\x18\x03 \x01(\x04R\tpageCount\"\xcb\x01\n" +
 	"\x03Pin\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x129\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\v2\x19.gang.store.v1.GenerationR\n" +
 	"generation\x12D\n" +
-	"\x10first_generation\x18\x03 \x01(\v2\x19.gang.store.v1.GenerationR\x0ffirstGeneration\"Q\n" +
+	"\x10first_generation\x18\x03 \x01(\v2\x19.gang.store.v1.GenerationR\x0ffirstGeneration\x12%\n" +
+	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\"Q\n" +
 	"\x06Demand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12\x1f\n" +
