@@ -1186,9 +1186,12 @@ type PlanCheckpointRequest struct {
 	// free space and is not avoided.
 	ReplacementFreeBytes uint64 `protobuf:"varint,22,opt,name=replacement_free_bytes,json=replacementFreeBytes" json:"replacement_free_bytes,omitempty"`
 	// If not empty, the plan is for a running save. It has only replacements and addresses, and reserves no time.
-	Replacements  []*ReplicaReplacement `protobuf:"bytes,30,rep,name=replacements" json:"replacements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replacements []*ReplicaReplacement `protobuf:"bytes,30,rep,name=replacements" json:"replacements,omitempty"`
+	// The replica hosts that this cut uses already: by VM, and then that of the directory. The plan keeps each one that
+	// is not empty, silent, down or the host of the first copy.
+	CurrentReplicas []string `protobuf:"bytes,23,rep,name=current_replicas,json=currentReplicas" json:"current_replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlanCheckpointRequest) Reset() {
@@ -1280,6 +1283,13 @@ func (x *PlanCheckpointRequest) GetReplacementFreeBytes() uint64 {
 func (x *PlanCheckpointRequest) GetReplacements() []*ReplicaReplacement {
 	if x != nil {
 		return x.Replacements
+	}
+	return nil
+}
+
+func (x *PlanCheckpointRequest) GetCurrentReplicas() []string {
+	if x != nil {
+		return x.CurrentReplicas
 	}
 	return nil
 }
@@ -2633,7 +2643,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\vimage_bytes\x18\x05 \x01(\x04R\n" +
 	"imageBytes\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xc5\x03\n" +
+	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xf0\x03\n" +
 	"\x15PlanCheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12F\n" +
@@ -2644,7 +2654,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x11aborted_operation\x18\x14 \x01(\x04R\x10abortedOperation\x12\"\n" +
 	"\rwas_disk_full\x18\x15 \x01(\bR\vwasDiskFull\x124\n" +
 	"\x16replacement_free_bytes\x18\x16 \x01(\x04R\x14replacementFreeBytes\x12?\n" +
-	"\freplacements\x18\x1e \x03(\v2\x1b.gang.v1.ReplicaReplacementR\freplacements\"\xae\x01\n" +
+	"\freplacements\x18\x1e \x03(\v2\x1b.gang.v1.ReplicaReplacementR\freplacements\x12)\n" +
+	"\x10current_replicas\x18\x17 \x03(\tR\x0fcurrentReplicas\"\xae\x01\n" +
 	"\x12ReplicaReplacement\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x19\n" +
 	"\x04rank\x18\x02 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04rank\x12\x1d\n" +
