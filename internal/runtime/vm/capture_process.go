@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
@@ -20,7 +21,6 @@ const (
 	queryPersonality           = 0xffffffff
 	getMembarrierRegistrations = 1 << 9
 	maxTimerReadCount          = 100
-	aioRingPath                = "/[aio] (deleted)"
 )
 
 // checkResourceSharing verifies that a process is what fork, vfork and pthread_create make.
@@ -59,7 +59,7 @@ func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err e
 		// Whoever sent the signal is outside the VM, and would not continue a restored copy.
 		return newExternalError("a main process that a signal has stopped")
 	}
-	if slices.ContainsFunc(p.mappings, func(mapping procfs.Mapping) bool { return mapping.Path == aioRingPath }) {
+	if slices.ContainsFunc(p.mappings, func(mapping procfs.Mapping) bool { return mapping.Path == memory.AIORingPath }) {
 		return newTransientError("a Linux AIO context (io_setup) of process %d", p.saved.Pid)
 	}
 	if p.saved.Settings, err = readProcessSettings(p.pid); err != nil {

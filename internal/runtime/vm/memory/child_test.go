@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 	"unsafe"
@@ -76,6 +77,8 @@ type child struct {
 	t       testing.TB
 	process *os.Process
 	client  *rpc.Client
+	// freezeMu is held for reading during each call that changes the arena.
+	freezeMu sync.RWMutex
 }
 
 func startChild(t testing.TB) *child {
@@ -113,6 +116,8 @@ func (c *child) trySyscall(number uintptr, arguments ...uint64) (result uintptr,
 	for index, argument := range arguments {
 		call[index+1] = uintptr(argument)
 	}
+	c.freezeMu.RLock()
+	defer c.freezeMu.RUnlock()
 	err = c.client.Call("ChildService.Syscall", call, &result)
 	return result, err
 }
@@ -127,6 +132,8 @@ func (c *child) runSyscall(number uintptr, arguments ...uint64) {
 
 func (c *child) store(request StoreRequest) (duration time.Duration) {
 	c.t.Helper()
+	c.freezeMu.RLock()
+	defer c.freezeMu.RUnlock()
 	if err := c.client.Call("ChildService.Store", request, &duration); err != nil {
 		c.t.Errorf("store %#x: %v", request, err)
 	}

@@ -136,8 +136,6 @@ func (s *Snapshot) readFedPages(pages pageSet, buffer []byte) {
 		clear(buffer)
 	}
 	if len(missing) > 0 {
-		s.tracker.mu.Lock()
-		defer s.tracker.mu.Unlock()
-		s.tracker.markChangedLocked(missing)
+		s.tracker.markChanged(missing)
 	}
 }

@@ -53,8 +53,10 @@ func newFixture(t testing.TB, mode kernelMode, poolBytes uint64) *fixture {
 	return f
 }
 
-// visitMappings is Options.Freeze for a child that has no system call in progress.
+// visitMappings is Options.Freeze.
 func (f *fixture) visitMappings(_ context.Context, visit func([]Mapping)) error {
+	f.freezeMu.Lock()
+	defer f.freezeMu.Unlock()
 	if visit != nil {
 		visit(f.listMappings())
 	}

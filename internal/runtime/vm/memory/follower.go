@@ -169,7 +169,7 @@ func (f *follower) isFinished(now time.Time) bool {
 		len(f.backlog) == 0 && (isSweepComplete || now.Sub(f.sweepTime) >= maxFollowIdleTime)
 }
 
-// takeBatch protects the newest chunks of the backlog. The freeze then ends direct I/O that has pinned one of their pages.
+// takeBatch protects the newest chunks of the backlog. It drops those that I/O may still write.
 func (f *follower) takeBatch(ctx context.Context, maxBytes uint64) (batch pageSet, err error) {
 	for len(f.backlog) > 0 && batch.countBytes() < maxBytes && len(batch) <= sparse.MaxFeedExtentCount-chunkSize/pageSize {
 		batch, f.backlog = batch.union(f.backlog[len(f.backlog)-1]), f.backlog[:len(f.backlog)-1]
@@ -180,10 +180,11 @@ func (f *follower) takeBatch(ctx context.Context, maxBytes uint64) (batch pageSe
 	if batch, err = f.tracker.protectForDelivery(f.series, batch); err != nil {
 		return nil, err
 	}
-	if err := f.freeze(ctx, nil); err != nil {
+	f.sent = f.sent.union(batch)
+	if haveEnded, err := waitForTransfers(ctx, f.tracker.pid, f.freeze); !haveEnded {
+		f.tracker.markChanged(batch)
 		return nil, err
 	}
-	f.sent = f.sent.union(batch)
 	return batch, nil
 }
 

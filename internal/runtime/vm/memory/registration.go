@@ -1,6 +1,10 @@
 package memory
 
-import "context"
+import (
+	"context"
+	"errors"
+	"fmt"
+)
 
 // The kernel keeps registered and unregistered memory in separate mappings, and mremap fails across
 // two. So the tracker registers only whole mappings, as listed while the process is stopped, and
@@ -42,23 +46,38 @@ func listLargeAnonymousRuns(mappings []Mapping, pages pageStates) (runs pageSet)
 func (m Mapping) isAnonymous() bool { return !m.FileBacked && !m.IsShared }
 
 // registerMappingsLocked takes the current mappings of a stopped process. pages may be older.
-func (t *Tracker) registerMappingsLocked(mappings []Mapping, pages pageStates) {
+func (t *Tracker) registerMappingsLocked(space *addressSpace, mappings []Mapping, pages pageStates) error {
 	missing, kept := t.planRegistrationLocked(mappings, pages)
 	var added pageSet
 	for _, mapping := range missing {
-		if t.userfaultfd.register(mapping.getExtent()) == nil {
-			added.add(mapping.getExtent())
+		stale, err := space.listPages(mapping.getExtent(), stalePages)
+		if err != nil || t.userfaultfd.register(mapping.getExtent()) != nil {
+			continue
 		}
+		if len(stale) > 0 {
+			if err := t.userfaultfd.unprotect(stale.getBounds()); err != nil {
+				t.endTrackingLocked() // No later scan could tell these bits from valid ones.
+				return fmt.Errorf("clear stale protection bits of the mapping %#x-%#x: %w", mapping.Start, mapping.End, err)
+			}
+		}
+		added.add(mapping.getExtent())
 	}
 	t.registered = t.registered.intersect(kept).union(added)
-	t.markChangedLocked(added) // Before Linux 6.13, a moved page keeps its protection bit.
+	t.markChangedLocked(added)
+	return nil
 }
 
+// stalePages selects the pages that have kept their protection bit after the end of a registration. A write leaves that
+// bit set. mremap ends the registration of the mapping that it moves, and of each neighbor with which that merges.
+var stalePages = scanQuery{excluded: pageIsRegistered | pageIsWritten, anyOf: pageIsPresent | pageIsSwapped}
+
 // registerLiveMappingsLocked freezes the running process only if mappings has one to register.
-func (t *Tracker) registerLiveMappingsLocked(ctx context.Context, mappings []Mapping, pages pageStates, options Options) error {
+func (t *Tracker) registerLiveMappingsLocked(ctx context.Context, space *addressSpace, mappings []Mapping, pages pageStates, options Options) error {
 	missing, kept := t.planRegistrationLocked(mappings, pages)
 	if t.registered = t.registered.intersect(kept); len(missing) == 0 {
 		return nil
 	}
-	return options.Freeze(ctx, func(current []Mapping) { t.registerMappingsLocked(current, pages) })
+	var registerError error
+	err := options.Freeze(ctx, func(current []Mapping) { registerError = t.registerMappingsLocked(space, current, pages) })
+	return errors.Join(err, registerError)
 }

@@ -78,6 +78,8 @@ type pageStates struct {
 	huge       pageSet // Populated pages that are mapped as huge pages.
 	guards     pageSet // Guard regions, which are not populated.
 	rewritten  pageSet // Pages of tracked chunks that were written since the previous capture. Only a live capture sets it.
+	// mayBePinned says that I/O may still write the pages that are not clean, also protected ones. Only a live capture sets it.
+	mayBePinned bool
 }
 
 func (p *pageStates) add(extent sparse.Extent, mapping Mapping, categories uint64) {

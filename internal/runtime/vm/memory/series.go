@@ -56,6 +56,12 @@ func (t *Tracker) reduceCleanLocked(reduce func(pageSet) pageSet) {
 	}
 }
 
+func (t *Tracker) markChanged(changed pageSet) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.markChangedLocked(changed)
+}
+
 func (t *Tracker) markChangedLocked(changed pageSet) {
 	t.reduceCleanLocked(func(clean pageSet) pageSet { return clean.subtract(changed) })
 }

@@ -82,7 +82,7 @@ func (t *Tracker) listRestorableCleanSetsLocked() (sets []*pageSet) {
 	return sets
 }
 
-// verifyChunks makes the unchanged chunks clean again. The freeze ends direct I/O that has pinned an unprotected page.
+// verifyChunks makes the unchanged chunks clean again.
 func (s *stableCollapse) verifyChunks(ctx context.Context) error {
 	if len(s.hashes) == 0 {
 		return nil
@@ -96,7 +96,7 @@ func (s *stableCollapse) verifyChunks(ctx context.Context) error {
 	}
 	defer space.close()
 	space.access.mayShare = true
-	if err := s.freeze(ctx, nil); err != nil {
+	if haveEnded, err := waitForTransfers(ctx, t.pid, s.freeze); !haveEnded {
 		return err
 	}
 	var unchanged pageSet

@@ -10,8 +10,8 @@
 //     and outstanding snapshot before it registers or protects it, and only Accept, SetBase and
 //     CollapseStableChunks add pages, so a discarded or failed capture loses no change.
 //   - The choice of chunks to protect affects speed only.
-//   - A page is protected before it is copied.
-//   - Registration splits no mapping (registration.go).
+//   - A page is protected, and the I/O that may have pinned it has ended, before it is copied (barrier.go).
+//   - Registration splits no mapping, and leaves no protection bit of an earlier one (registration.go).
 //   - A capture leaves copy-on-write pages shared.
 //
 // Lock order: Tracker.mu, then Pool.mu.
@@ -72,8 +72,7 @@ type Options struct {
 	Live bool
 	// Freeze stops the process, which ends or interrupts its system calls, and resumes it. Meanwhile it
 	// passes the current mappings to visit, unless that is nil. A Live capture calls it to register
-	// mappings, and between protecting and copying, because direct I/O that has pinned a page writes it
-	// without a fault. If it is nil, a Live capture protects nothing, and the next capture copies the same pages again.
+	// mappings, and between protecting and copying. If it is nil, a Live capture protects nothing, and the next capture copies the same pages again.
 	Freeze FreezeFunc
 	// Sharing is nil only for a process that has no relative. Borrowed pages are not saved.
 	Sharing *Sharing
@@ -138,10 +137,14 @@ func NewTracker(pid int, file *os.File, region int) (*Tracker, error) {
 func (t *Tracker) Close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.endTrackingLocked()
+}
+
+func (t *Tracker) endTrackingLocked() {
 	t.dropPrestagedLocked()
 	if t.userfaultfd != nil {
 		t.userfaultfd.close()
-		t.userfaultfd = nil
+		t.userfaultfd, t.registered = nil, nil
 	}
 }
 
@@ -159,7 +162,9 @@ func (t *Tracker) SetBase(anonymous []Mapping, stable, omitted []sparse.Extent) 
 		return err
 	}
 	defer space.close()
-	t.registerMappingsLocked(anonymous, pageStates{populated: stable})
+	if err := t.registerMappingsLocked(space, anonymous, pageStates{populated: stable}); err != nil {
+		return err
+	}
 	protected, err := space.protectWrittenPages(t.registered.intersect(stable))
 	t.policy.markStable(protected)
 	t.bases[CheckpointSeries].clean = protected.subtract(omitted)
@@ -167,7 +172,8 @@ func (t *Tracker) SetBase(anonymous []Mapping, stable, omitted []sparse.Extent) 
 }
 
 // Capture copies the pages of mappings that differ from the last accepted snapshot. mappings are
-// sorted, disjoint and page-aligned. The previous snapshot of the series must be accepted or discarded.
+// sorted, disjoint and page-aligned. The previous snapshot of the series must be accepted or discarded. The caller
+// discards the snapshot of a frozen process that has a Linux AIO context.
 func (t *Tracker) Capture(ctx context.Context, mappings []Mapping, options Options) (*Snapshot, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -256,6 +262,9 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 	}
 	copied := changed.subtract(snapshot.omitted)
 	snapshot.clean, snapshot.changedBytes = pages.populated, copied.countBytes()
+	if pages.mayBePinned {
+		snapshot.clean, previous.pending = pages.populated.subtract(changed), nil
+	}
 	if !options.Live && options.Series == CheckpointSeries {
 		snapshot.batches, copied = t.takePrestagedLocked(copied)
 		snapshot.prestagedBytes = snapshot.changedBytes - copied.countBytes()
@@ -299,19 +308,21 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 		return pages, nil
 	}
 	if !options.Live {
-		t.registerMappingsLocked(mappings, pages)
-	} else if err := t.registerLiveMappingsLocked(ctx, mappings, pages, options); err != nil {
-		return pageStates{}, err
+		err = t.registerMappingsLocked(space, mappings, pages)
+	} else {
+		err = t.registerLiveMappingsLocked(ctx, space, mappings, pages, options)
 	}
-	if options.DefersPages {
-		return pages, nil
+	if err != nil || options.DefersPages {
+		return pages, err
 	}
 	written, renewed, err := t.renewProtectionLocked(space, pages, options.getKind())
 	if err != nil || !options.Live {
 		return pages, err
 	}
 	pages.populated, pages.rewritten = pages.populated.union(written.subtract(borrowed)), written.intersect(renewed)
-	return pages, options.Freeze(ctx, nil)
+	haveEnded, err := waitForTransfers(ctx, t.pid, options.Freeze)
+	pages.mayBePinned = !haveEnded
+	return pages, err
 }
 
 // renewProtectionLocked returns the pages that it protected, and decision.renewed.
