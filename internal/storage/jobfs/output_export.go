@@ -201,6 +201,9 @@ func (f *changeFinder) addFile(entry *jobfspb.Entry, node *Inode) {
 	entry.IsExclusive = node.live.GetIsExclusive() || !entry.IsRestoredInput && (entry.ReplacedInput.GetWasRead() || f.hasBaseLocks && node.size > 0)
 	if transfer.HasContents(entry) {
 		f.firstPaths[node], f.files[entry] = string(entry.Path), node
+		if lostPath := node.live.GetDivertedPath(); lostPath != nil {
+			f.Changes.Warnings = append(f.Changes.Warnings, fmt.Sprintf("%q was replaced or removed while the job had it open; the version that the job then wrote is %q", dirformat.GetTruePath("", string(lostPath)), dirformat.GetTruePath("", string(entry.Path))))
+		}
 		if count := node.live.GetUnreachedLinkCount(); count > 0 {
 			f.Changes.Warnings = append(f.Changes.Warnings, fmt.Sprintf("%d other hard links of %q keep its old contents, because they were not found in the job's live bases", count, dirformat.GetTruePath("", string(entry.Path))))
 		}

@@ -80,9 +80,11 @@ type Server struct {
 	replacedInodes []replacedInode
 
 	// openBaseFiles contains at least the inodes with an open file of a live base.
-	openBaseFiles     map[*Inode]struct{}
-	lastBaseSequence  uint64
-	nextEvictionBytes int
+	openBaseFiles map[*Inode]struct{}
+	// openBaseIdentities indexes those.
+	openBaseIdentities map[baseIdentity]*Inode
+	lastBaseSequence   uint64
+	nextEvictionBytes  int
 	// isPrivatePath is the result of findPrivatePaths, if the job has a live base.
 	isPrivatePath func(jobPath string) bool
 	// pendingAppends has, for the true paths of the files that publications append to and of their ancestors, the sequence of the newest saved append.
@@ -101,13 +103,14 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		namespace:      Inode{number: wire.NamespaceInode},
-		config:         config,
-		tree:           loaded,
-		sessions:       map[*session]struct{}{},
-		lockedInodes:   map[*Inode]struct{}{},
-		openBaseFiles:  map[*Inode]struct{}{},
-		inheritedOpens: map[uint32][]*Inode{},
+		namespace:          Inode{number: wire.NamespaceInode},
+		config:             config,
+		tree:               loaded,
+		sessions:           map[*session]struct{}{},
+		lockedInodes:       map[*Inode]struct{}{},
+		openBaseFiles:      map[*Inode]struct{}{},
+		openBaseIdentities: map[baseIdentity]*Inode{},
+		inheritedOpens:     map[uint32][]*Inode{},
 	}
 	s.config.Image = nil // Accept replaces the image, and the first one must not stay referenced.
 	s.startPublication()

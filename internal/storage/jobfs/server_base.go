@@ -236,7 +236,7 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 			}
 			endDelegation(directory)
 			lastInode := s.tree.lastInode
-			added := s.tree.AddBaseLink(directory, name, status)
+			added := s.tree.addBaseLinkTo(cmp.Or(s.takeRenamedFile(status), s.tree.findKnownInode(status)), directory, name, status)
 			if added.baseSequence = result.sequence; added.Child.number <= lastInode {
 				s.announceBaseRename(added.Child)
 			}
@@ -272,7 +272,7 @@ func (s *Server) dropBaseLink(entry *Link) {
 		}
 		s.tree.lostDirectories.addDirectory(node)
 	}
-	s.tree.removeBaseLink(entry)
+	s.removeBaseFileLink(entry)
 	s.retainReplacedInode(node)
 }
 
@@ -283,8 +283,7 @@ func (s *Server) evictBaseLinks() {
 		return
 	}
 	for _, node := range s.tree.Inodes {
-		if sharing := node.sharing; node.Children != nil || len(node.Links) != 1 || !node.Links[0].isBase || node.getParent().Base == nil || node.Base.isBusy ||
-			sharing != nil && len(sharing.opens)+len(sharing.inheritedRanks) > 0 {
+		if node.Children != nil || len(node.Links) != 1 || !node.Links[0].isBase || node.getParent().Base == nil || node.Base.isBusy || node.isOpen() {
 			continue
 		}
 		s.tree.removeBaseLink(node.Links[0])

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
@@ -75,7 +76,7 @@ func (s *Server) holdBaseFile(c *call, node *Inode) error {
 				go opened.Close()
 				return unix.ESTALE // Another inode has the name. The kernel resolves the path again.
 			}
-			base.file, s.openBaseFiles[node] = opened.File, struct{}{}
+			s.holdOpenedFile(node, opened)
 			s.tree.applyStatus(node, truePath, opened.Status)
 			return nil
 		}
@@ -258,6 +259,7 @@ func (t *Tree) listUploadedBasesIn(node *Inode) (nodes []*Inode) {
 
 // saveOpenBaseFiles puts the contents of open files into the next snapshot, so that a restart survives their replacement on the host.
 func (s *Server) saveOpenBaseFiles() {
+	maps.DeleteFunc(s.openBaseIdentities, func(_ baseIdentity, node *Inode) bool { return !node.Base.isOpen() })
 	for node := range s.openBaseFiles {
 		if !node.Base.isOpen() {
 			delete(s.openBaseFiles, node)
@@ -311,28 +313,42 @@ func (s *Server) saveProgram(c *call, node *Inode) error {
 // reopenBaseFile follows the loading of a file that ranks have open. If the base no longer has it, the saved contents take its place.
 func (s *Server) reopenBaseFile(ctx context.Context, node *Inode) error {
 	truePath := node.Base.getPath()
-	opened, err := s.config.Base.Open(ctx, truePath)
-	needsSavedVersion := (node.live.GetIsMapped() || node.live.GetIsExecuted()) && node.live.GetIsSaved()
-	if err == nil && livebase.IsSameFile(node.Base.reference, opened.Status) && (!needsSavedVersion || hasVersion(opened.Status, node.describeVersion())) {
-		node.Base.file, s.openBaseFiles[node] = opened.File, struct{}{}
-		return nil
+	tryHold := func(opened livebase.File, err error) (isHeld bool, failure error) {
+		switch {
+		case errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EACCES):
+			return false, nil
+		case err != nil:
+			return false, fmt.Errorf("open %s, which the job has open: %w", truePath, err)
+		case !node.canContinueWith(opened.Status):
+			go opened.Close()
+			return false, nil
+		}
+		s.holdOpenedFile(node, opened)
+		return true, nil
 	}
-	if err == nil {
-		go opened.Close()
-	} else if !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EACCES) {
-		return fmt.Errorf("open %s, which the job has open: %w", truePath, err)
+	if isHeld, err := tryHold(s.config.Base.Open(ctx, truePath)); isHeld || err != nil {
+		return err
+	}
+	for _, entry := range slices.Clone(node.Links) {
+		if entry.isBase {
+			s.removeBaseFileLink(entry)
+		}
+	}
+	if isHeld, err := tryHold(s.openRenamedFile(ctx, node)); isHeld || err != nil {
+		return err
 	}
 	if !node.live.GetIsSaved() {
 		return fmt.Errorf("%w: the job has %s open, which has been removed or replaced, and is too large for a checkpoint", ErrBaseChanged, truePath)
 	}
-	for _, entry := range slices.Clone(node.Links) {
-		if entry.isBase {
-			s.tree.removeBaseLink(entry)
-		}
-	}
 	s.tree.setHardLinkKey(node, 0)
 	s.tree.importFile(node)
 	return nil
+}
+
+// canContinueWith reports whether the ranks that had n open in the checkpoint may read the file with status.
+func (n *Inode) canContinueWith(status *livebase.Status) bool {
+	needsSavedVersion := (n.live.GetIsMapped() || n.live.GetIsExecuted()) && n.live.GetIsSaved()
+	return livebase.IsSameFile(n.Base.reference, status) && (!needsSavedVersion || hasVersion(status, n.describeVersion()))
 }
 
 // closeBaseFiles follows the end of the server.

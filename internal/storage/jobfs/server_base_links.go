@@ -27,14 +27,22 @@ func changesContents(request *jobfspb.Request) bool {
 	return !request.OneWay && (request.GetWrite() != nil || request.GetLeaseRanges() != nil || request.GetAllocate() > 0 || change != nil && change.Size != nil)
 }
 
-// findHardLinks precedes a change of the contents of node. It adds the other names that node has in the live bases to the tree.
+// prepareContentChange precedes a change of the contents of node.
+func (s *Server) prepareContentChange(c *call, node *Inode) error {
+	if err := s.requireName(c, node); err != nil {
+		return err
+	}
+	return s.findHardLinks(c, node)
+}
+
+// findHardLinks adds the other names that node has in the live bases to the tree.
 func (s *Server) findHardLinks(c *call, node *Inode) error {
 	unseen := node.live.GetUnseenLinks()
 	if unseen == nil {
 		return nil
 	}
 	tops := s.tree.listBaseTops()
-	truePaths, err := s.searchBase(c, tops, livebase.Search{TruePath: string(unseen.File.Path), Inode: unseen.File.Inode, LinkCount: int(unseen.LinkCount)})
+	truePaths, err := s.searchBase(c, livebase.Search{TruePath: string(unseen.File.Path), Inode: unseen.File.Inode, LinkCount: int(unseen.LinkCount)})
 	if err != nil {
 		return err
 	}
@@ -59,18 +67,15 @@ func (s *Server) findHardLinks(c *call, node *Inode) error {
 	return nil
 }
 
-// searchBase returns the result of search below tops for c, or errDeferred.
-func (s *Server) searchBase(c *call, tops []*Inode, search livebase.Search) ([]string, error) {
+// searchBase returns the result of search in the live bases for c, or errDeferred.
+func (s *Server) searchBase(c *call, search livebase.Search) ([]string, error) {
 	if result, isStarted := c.base.searches[search]; isStarted {
 		return result.truePaths, convertBaseError(result.err)
 	}
 	if c.base.searches == nil {
 		c.base.searches = map[livebase.Search]searchResult{}
 	}
-	var directories []string
-	for _, top := range tops {
-		directories = append(directories, top.Base.getPath())
-	}
+	directories := s.tree.listBaseTopPaths()
 	c.base.searches[search] = searchResult{err: errDeferred}
 	c.base.pendingCount++
 	go func() {
@@ -90,6 +95,13 @@ func (t *Tree) listBaseTops() []*Inode {
 	})
 	slices.SortStableFunc(tops, func(first, second *Inode) int { return len(second.Base.getPath()) - len(first.Base.getPath()) })
 	return tops
+}
+
+func (t *Tree) listBaseTopPaths() (truePaths []string) {
+	for _, top := range t.listBaseTops() {
+		truePaths = append(truePaths, top.Base.getPath())
+	}
+	return truePaths
 }
 
 // lookUpTruePath adds the base links on the way to truePath, and returns its inode or nil. isReached means that the job has that entry, or has removed or replaced it.

@@ -132,7 +132,7 @@ func (s *Server) findRenamedDirectory(c *call, node *Inode) (parent *Inode, name
 	}) {
 		return nil, "", nil
 	}
-	truePaths, err := s.searchBase(c, tops, livebase.NewDirectorySearch(reference))
+	truePaths, err := s.searchBase(c, livebase.NewMoveSearch(reference))
 	if err != nil || len(truePaths) == 0 || truePaths[0] == node.Base.getPath() {
 		return nil, "", err
 	}

@@ -77,7 +77,7 @@ func (s *Server) dispatchWithLostDirectories(c *call) error {
 // findLostDirectory links the directory with number at its new path, if the live bases have one. Otherwise it counts as removed from then on.
 func (s *Server) findLostDirectory(c *call, number uint64, reference *jobfspb.BaseReference) error {
 	tops := s.tree.listBaseTops()
-	truePaths, err := s.searchBase(c, tops, livebase.NewDirectorySearch(reference))
+	truePaths, err := s.searchBase(c, livebase.NewMoveSearch(reference))
 	if err != nil {
 		return err
 	}

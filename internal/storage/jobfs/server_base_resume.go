@@ -53,16 +53,21 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 		if node.Base != nil && node.getParent().Base == nil {
 			s.tree.nestedBases = append(s.tree.nestedBases, node)
 		}
-		if len(record.OpenRanks) > 0 && node.Base != nil && dirformat.IsRegular(node.Mode) {
+	}
+	// The later output may have replaced an open file, whose inode then gets the original.
+	if s.recordPendingAppends(saved); s.config.ReadLaterOutput != nil {
+		if err := s.config.ReadLaterOutput(func(later sparse.Reader) error { return s.hideLaterOutput(ctx, later, manifest.Id) }); err != nil {
+			return err
+		}
+	}
+	for _, record := range saved.Inodes {
+		if node := s.tree.Inodes[record.Attributes.Inode]; len(record.OpenRanks) > 0 && node.Base != nil && dirformat.IsRegular(node.Mode) {
 			if err := s.reopenBaseFile(ctx, node); err != nil {
 				return err
 			}
 		}
 	}
-	if s.recordPendingAppends(saved); s.config.ReadLaterOutput == nil {
-		return nil
-	}
-	return s.config.ReadLaterOutput(func(later sparse.Reader) error { return s.hideLaterOutput(ctx, later, manifest.Id) })
+	return nil
 }
 
 // hideLaterOutput makes the live bases look as if neither image, a later state of this job, nor any output that was rolled back before it had been written to them.
@@ -116,10 +121,7 @@ func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, input
 
 // checkRestoredDirectories fails if the host has renamed a known directory with an input to restore, which would otherwise count as removed.
 func (s *Server) checkRestoredDirectories(ctx context.Context, importTimes map[string]int64) error {
-	var tops []string
-	for _, top := range s.tree.listBaseTops() {
-		tops = append(tops, top.Base.getPath())
-	}
+	tops := s.tree.listBaseTopPaths()
 	isChecked := map[string]bool{".": true}
 	for _, change := range s.tree.undoneChanges {
 		if change.Input.GetFirstChangeTime() <= importTimes[string(change.Path)] {
@@ -145,7 +147,7 @@ func (s *Server) findNewPath(ctx context.Context, directory *Inode, tops []strin
 	if s.isDirectoryAt(ctx, directory, directory.Base.getPath()) {
 		return ""
 	}
-	if truePaths, _ := s.config.Base.FindPaths(ctx, livebase.NewDirectorySearch(directory.Base.reference), tops); len(truePaths) > 0 {
+	if truePaths, _ := s.config.Base.FindPaths(ctx, livebase.NewMoveSearch(directory.Base.reference), tops); len(truePaths) > 0 {
 		return truePaths[0]
 	}
 	return ""
@@ -193,6 +195,11 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *Inode, change *jo
 	existing := parent.Children.ByName[name]
 	linked := s.tree.baseHardLinks[input.HardLinkKey]
 	if existing != nil && (linked != nil && linked != existing.Child || (existing.Child.Mode^input.Mode)&unix.S_IFMT != 0 || !bytes.Equal(existing.Child.symlinkTarget, input.SymlinkTarget)) {
+		s.dropBaseLink(existing)
+		existing = nil
+	}
+	// The host may have replaced an open file before the rolled-back run changed the new one.
+	if existing != nil && file.File != nil && existing.Child.isOpen() && !hasVersion(original, existing.Child.describeVersion()) && !existing.Child.canContinueWith(file.Status) {
 		s.dropBaseLink(existing)
 		existing = nil
 	}

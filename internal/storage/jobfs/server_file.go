@@ -203,6 +203,11 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	if node.Mode&dirformat.ModeRestrictions != 0 || change.IsForeignGroup && (node.groupID == nil || *node.groupID != change.GetGroupId()) {
 		return wire.GuestError(unix.EPERM)
 	}
+	if change.Size == nil && !c.request.OneWay {
+		if err := s.requireName(c, node); err != nil {
+			return err
+		}
+	}
 	if change.Size == nil || *change.Size > 0 {
 		if err := s.copyFromBase(c, node); err != nil {
 			return err

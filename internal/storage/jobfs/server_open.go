@@ -159,7 +159,7 @@ func (s *Server) prepareOpen(c *call, node *Inode, open *jobfspb.Open) error {
 		}
 		return s.describeInode(c, node)
 	}
-	if err := s.findHardLinks(c, node); err != nil {
+	if err := s.prepareContentChange(c, node); err != nil {
 		return err
 	}
 	if err := prepareChange(c, node); err != nil {

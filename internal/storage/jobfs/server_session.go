@@ -240,7 +240,7 @@ func (s *Server) dispatchInodeCall(c *call) error {
 		return wire.GuestError(unix.ESTALE)
 	}
 	if changesContents(c.request) {
-		if err := s.findHardLinks(c, c.node); err != nil {
+		if err := s.prepareContentChange(c, c.node); err != nil {
 			return err
 		}
 	}

@@ -323,7 +323,12 @@ func (t *Tree) FindDirectory(jobPath string) *Inode {
 
 // AddBaseLink adds what the base has at name. It changes no time.
 func (t *Tree) AddBaseLink(directory *Inode, name string, status *livebase.Status) *Link {
-	return t.addBaseLinkTo(cmp.Or(t.baseHardLinks[computeHardLinkKey(status)], t.takeLostDirectory(status)), directory, name, status)
+	return t.addBaseLinkTo(t.findKnownInode(status), directory, name, status)
+}
+
+// findKnownInode returns the inode that stands for status under another name, or stood for it, or nil.
+func (t *Tree) findKnownInode(status *livebase.Status) *Inode {
+	return cmp.Or(t.baseHardLinks[computeHardLinkKey(status)], t.takeLostDirectory(status))
 }
 
 // addBaseLinkTo is addBaseLink for node, or for a new inode if that is nil.
@@ -332,10 +337,7 @@ func (t *Tree) addBaseLinkTo(node, directory *Inode, name string, status *liveba
 		node = t.createInode(status.Mode, status.SymlinkTarget, 0)
 		node.Base = &baseState{}
 	}
-	directory.Children.lastCookie++
-	entry := &Link{Parent: directory, Child: node, Name: name, cookie: directory.Children.lastCookie, isBase: true}
-	t.insertLink(entry)
-	directory.record, node.record = nil, nil
+	entry := t.insertBaseLink(directory, name, node)
 	if node.Base == nil { // The job has changed the file by another name.
 		t.importLink(entry, describeBaseStatus(status))
 	} else {
@@ -344,6 +346,16 @@ func (t *Tree) addBaseLinkTo(node, directory *Inode, name string, status *liveba
 	if node.Children != nil {
 		t.inheritWhiteouts(entry)
 	}
+	return entry
+}
+
+// insertBaseLink changes no time.
+func (t *Tree) insertBaseLink(directory *Inode, name string, node *Inode) *Link {
+	directory.Children.lastCookie++
+	entry := &Link{Parent: directory, Child: node, Name: name, cookie: directory.Children.lastCookie, isBase: true}
+	t.insertLink(entry)
+	node.clearLostName()
+	directory.record, node.record = nil, nil
 	return entry
 }
 

@@ -18,8 +18,8 @@ import (
 const (
 	// maxSearchedEntryCount bounds the directory entries among which FindPaths searches, and the size of its cache.
 	maxSearchedEntryCount = 1_000_000
-	// maxEntryCountForDirectory is that bound for a directory, which has more often been removed than renamed.
-	maxEntryCountForDirectory = 100_000
+	// maxEntryCountForMove is that bound for Search.IsMoved, because a file has more often been removed than renamed.
+	maxEntryCountForMove = 100_000
 	// listingLifetimeFactor is how many times longer the cache lasts than it took to fill.
 	listingLifetimeFactor = 10
 )
@@ -42,17 +42,18 @@ type listingCache struct {
 
 // Search describes a regular file or a directory with LinkCount paths. TruePath is or was one of them.
 type Search struct {
-	TruePath    string
-	Inode       uint64
-	LinkCount   int
-	IsDirectory bool
+	TruePath  string
+	Inode     uint64
+	LinkCount int
+	// IsMoved means that TruePath no longer leads to it. Such a search uses no earlier listing, unless AllowsCache is set.
+	IsMoved, AllowsCache bool
 	// BirthTime, if not 0, excludes a later file that has got the inode number.
 	BirthTime int64
 }
 
-// NewDirectorySearch returns the search for the directory that reference has identified.
-func NewDirectorySearch(reference *jobfspb.BaseReference) Search {
-	return Search{TruePath: string(reference.Path), Inode: reference.Inode, BirthTime: reference.BirthTime, LinkCount: 1, IsDirectory: true}
+// NewMoveSearch returns the search for the new path of what reference has identified.
+func NewMoveSearch(reference *jobfspb.BaseReference) Search {
+	return Search{TruePath: string(reference.Path), Inode: reference.Inode, BirthTime: reference.BirthTime, LinkCount: 1, IsMoved: true}
 }
 
 func (r *Reader) hasBirthTime(truePath string, birthTime int64) bool {
@@ -63,8 +64,8 @@ func (r *Reader) hasBirthTime(truePath string, birthTime int64) bool {
 // FindPaths returns those paths of a file that are below tops. It searches outward from search.TruePath, and skips other file systems and what the owner cannot list.
 func (r *Reader) FindPaths(ctx context.Context, search Search, tops []string) ([]string, error) {
 	truePath, maxEntryCount := search.TruePath, maxSearchedEntryCount
-	if search.IsDirectory {
-		maxEntryCount = maxEntryCountForDirectory
+	if search.IsMoved {
+		maxEntryCount = maxEntryCountForMove
 	}
 	var starts []string
 	requestTime := time.Now()
@@ -77,7 +78,7 @@ func (r *Reader) FindPaths(ctx context.Context, search Search, tops []string) ([
 		cache := &r.listings
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
-		if now := time.Now(); search.IsDirectory && cache.startTime.Before(requestTime) || now.After(cache.expiry) || cache.entryCount >= 2*maxSearchedEntryCount {
+		if now := time.Now(); search.IsMoved && !search.AllowsCache && cache.startTime.Before(requestTime) || now.After(cache.expiry) || cache.entryCount >= 2*maxSearchedEntryCount {
 			cache.byPath, cache.entryCount, cache.startTime, cache.expiry = map[string]*listing{}, 0, now, now
 		}
 		device, entryCount, isVisited := r.getListing(path.Dir(truePath)).device, 0, map[string]bool{}
