@@ -167,13 +167,15 @@ func (x *SlurmJob) GetIsFromSrun() bool {
 // ArrayTask is the position of a job in an array of sbatch.
 type ArrayTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of the array's first job. The leader replaces 0 with the number of this job.
+	// The number of the array's first job, which has the same owner. The leader replaces 0 with the number of this job.
 	JobNumber uint64 `protobuf:"varint,1,opt,name=job_number,json=jobNumber" json:"job_number,omitempty"`
 	Index     uint32 `protobuf:"varint,2,opt,name=index" json:"index,omitempty"`
 	// If not 0, at most this many jobs of the array have started and not ended.
 	MaxRunningCount uint32 `protobuf:"varint,3,opt,name=max_running_count,json=maxRunningCount" json:"max_running_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set on the first task. No task starts until this many are submitted, and the leader then sets it to 0.
+	AwaitedTaskCount uint32 `protobuf:"varint,4,opt,name=awaited_task_count,json=awaitedTaskCount" json:"awaited_task_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArrayTask) Reset() {
@@ -227,6 +229,13 @@ func (x *ArrayTask) GetMaxRunningCount() uint32 {
 	return 0
 }
 
+func (x *ArrayTask) GetAwaitedTaskCount() uint32 {
+	if x != nil {
+		return x.AwaitedTaskCount
+	}
+	return 0
+}
+
 var File_api_gangpb_slurm_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_slurm_proto_rawDesc = "" +
@@ -246,12 +255,13 @@ const file_api_gangpb_slurm_proto_rawDesc = "" +
 	"\vnext_run_id\x18\xd6\x02 \x01(\tR\tnextRunId\x12$\n" +
 	"\rrestart_count\x18\xd7\x02 \x01(\rR\frestartCount\x12!\n" +
 	"\fis_from_srun\x18\xd8\x02 \x01(\bR\n" +
-	"isFromSrun\"l\n" +
+	"isFromSrun\"\x9a\x01\n" +
 	"\tArrayTask\x12\x1d\n" +
 	"\n" +
 	"job_number\x18\x01 \x01(\x04R\tjobNumber\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12*\n" +
-	"\x11max_running_count\x18\x03 \x01(\rR\x0fmaxRunningCountB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x11max_running_count\x18\x03 \x01(\rR\x0fmaxRunningCount\x12,\n" +
+	"\x12awaited_task_count\x18\x04 \x01(\rR\x10awaitedTaskCountB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_slurm_proto_rawDescOnce sync.Once
