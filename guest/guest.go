@@ -22,6 +22,8 @@ import (
 const (
 	// LibraryDirectory is where the directory written by Install is mounted, read-only.
 	LibraryDirectory = "/.gang/lib"
+	// TemporaryDirectory is private to the VM.
+	TemporaryDirectory = "/tmp"
 	// TimingPath is where the first rank's timing page is mounted, writable.
 	TimingPath = "/.gang/timing"
 	// FileCachePath is where the file of CreateFileCache is mounted, writable, for libraries with NeedsFileCache.

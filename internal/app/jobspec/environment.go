@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/host/mpienv"
 )
 
@@ -20,14 +21,17 @@ const maxEnvironmentBytes = 192 << 10
 var localVariables = regexp.MustCompile(`^(` + strings.Join([]string{
 	// The login session and its machine.
 	`_|PWD|OLDPWD|SHLVL|HOST|HOSTNAME|DISPLAY|WAYLAND_DISPLAY|XAUTHORITY|XDG_RUNTIME_DIR|(XDG_SESSION|SSH|DBUS|GANG)_.*`,
-	// Temporary directories that a VM does not have.
-	`FORT_TMPDIR|TMPDIR|TMP|TEMP|TEMPDIR`,
+	// A VM sets its own directory for scratch files.
+	`FORT_TMPDIR`,
 	// The Slurm job in which the submitter runs.
 	`(SLURM|SLURMD)(_.*)?`,
 }, "|") + `)$`)
 
 // portableVariables matches the exceptions from localVariables, and from the settings of mpienv.
 var portableVariables = regexp.MustCompile(`^(OMP_NUM_THREADS|SLURM_(ARRAY_.*|JOB_ID|JOB_NAME|SUBMIT_DIR))$`)
+
+// temporaryDirectoryVariables name a directory that a VM does not have. They stay set, because `cd $TMPDIR` would otherwise enter $HOME.
+var temporaryDirectoryVariables = []string{"TMPDIR", "TMP", "TEMP", "TEMPDIR"}
 
 type environment map[string]string
 
@@ -41,6 +45,11 @@ func buildEnvironment(inherited, requested []string) (environment, error) {
 		isMPISetting = isMPISetting || mpienv.DescribesRank(name) || mpienv.SelectsNetwork(name)
 		return name == "" || (isMPISetting || localVariables.MatchString(name)) && !portableVariables.MatchString(name)
 	})
+	for _, name := range temporaryDirectoryVariables {
+		if selected[name] != "" {
+			selected[name] = guest.TemporaryDirectory
+		}
+	}
 	if options, isSet := selected["ASAN_OPTIONS"]; isSet {
 		// The user's value replaces the VM's, without which AddressSanitizer refuses a preloaded library.
 		selected["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + options

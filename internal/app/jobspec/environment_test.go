@@ -19,10 +19,17 @@ func TestEnvironmentOmitsOnlyWhatIsWrongInAVM(t *testing.T) {
 	}
 	omitted := []string{
 		"DISPLAY=:0", "FI_PROVIDER=verbs", "GANG_CONFIG=/key", "HOSTNAME=login", "MPIR_CVAR_NOLOCAL=0", "OMPI_MCA_btl=openib", "OMPI_MCA_pml=ucx",
-		"PMIX_RANK=1", "PMI_FD=9", "SLURM_PROCID=5", "SSH_AUTH_SOCK=/agent", "TMPDIR=/scratch", "UCX_TLS=rc",
+		"PMIX_RANK=1", "PMI_FD=9", "SLURM_PROCID=5", "SSH_AUTH_SOCK=/agent", "UCX_TLS=rc",
 	}
 	actual, err := buildEnvironment(slices.Concat(passed, omitted, []string{"Z=inherited"}), []string{"UCX_TLS", "Z="})
 	if diff := cmp.Diff(append(passed, "UCX_TLS=rc", "Z="), actual.listEntries()); err != nil || diff != "" {
+		t.Errorf("error %v, difference:\n%s", err, diff)
+	}
+}
+
+func TestTemporaryDirectoriesStaySet(t *testing.T) {
+	actual, err := buildEnvironment([]string{"TEMP=/scratch", "TMP=/scratch", "TMPDIR=/scratch"}, []string{"TMP"})
+	if diff := cmp.Diff([]string{"TEMP=/tmp", "TMP=/scratch", "TMPDIR=/tmp"}, actual.listEntries()); err != nil || diff != "" {
 		t.Errorf("error %v, difference:\n%s", err, diff)
 	}
 }

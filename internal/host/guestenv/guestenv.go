@@ -2,6 +2,7 @@
 package guestenv
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/host/guestenv/guestprogram"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
@@ -74,11 +76,11 @@ func BuildCommand(spec *gangpb.JobSpec, program *gangpb.Program, environment []s
 }
 
 // addScratchDirectory sends scratch files, which have no name and are often larger than
-// memory, to the disks of the job directory. The user's own choice of a directory has precedence.
+// memory, to the disks of the job directory. A TMPDIR other than the default has precedence.
 func addScratchDirectory(environment []string, directory string) []string {
 	// The guest library reads the first variable, and Intel Fortran the second.
 	for _, name := range []string{"GANG_SCRATCH_DIRECTORY", "FORT_TMPDIR"} {
-		if getVariable(environment, name) == "" && getVariable(environment, "TMPDIR") == "" {
+		if getVariable(environment, name) == "" && cmp.Or(getVariable(environment, "TMPDIR"), guest.TemporaryDirectory) == guest.TemporaryDirectory {
 			environment = append(slices.Clip(environment), name+"="+directory)
 		}
 	}

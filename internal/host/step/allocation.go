@@ -113,6 +113,9 @@ func BuildServerArguments(slot int, scriptPath string, scriptArguments []string)
 	return arguments
 }
 
+// defaultTemporaryDirectory is what Slurm gives each script and task.
+const defaultTemporaryDirectory = "TMPDIR=" + guest.TemporaryDirectory
+
 // BuildScriptEnvironment returns the script's variables, given those of the job.
 func (a Allocation) BuildScriptEnvironment(jobEnvironment []string) []string {
 	nodes := a.ListNodes()
@@ -124,7 +127,7 @@ func (a Allocation) BuildScriptEnvironment(jobEnvironment []string) []string {
 		"JOB_ID JOBID": a.JobNumber, "JOB_NAME": a.JobName, "NTASKS NPROCS": a.SlotCount, "NNODES JOB_NUM_NODES": len(nodes),
 		"NODELIST JOB_NODELIST": launcher.FormatNodes(a.Layout, nodes), "TASKS_PER_NODE": formatCounts(slotCounts),
 		"JOB_CPUS_PER_NODE": formatCounts(cpuCounts), "CPUS_ON_NODE": cpuCounts[0], "PROCID LOCALID NODEID": 0,
-	}), []string{"SLURMD_NODENAME=" + a.getNodeName(0), "PATH=" + launcher.DefaultSearchPath})
+	}), []string{"SLURMD_NODENAME=" + a.getNodeName(0), "PATH=" + launcher.DefaultSearchPath, defaultTemporaryDirectory})
 	environment := guestprogram.MergeEnvironment(defaults, jobEnvironment)
 	return launcher.SetVariables(environment, "PATH="+CommandDirectory+":"+launcher.GetVariable(environment, "PATH"))
 }

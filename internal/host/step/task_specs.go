@@ -64,7 +64,7 @@ func (s *placedStep) buildTaskSpecs(attributes processAttributes) (specs []*task
 			defaults := slices.Concat(guest.BuildEnvironment(s.TaskSlots[rank]%s.allocation.SlotsPerNode), mpienv.BuildEnvironment(mpienv.Config{
 				Rank: rank, RankCount: len(s.TaskSlots), RanksPerVM: ranksPerNode, PMIDescriptor: mpienv.PMIDescriptor, PMILibrary: guest.PMILibraryPath,
 				CPUCount: min(cmp.Or(s.Request.CPUsPerTask, s.allocation.CPUsPerSlot), s.allocation.CPUsPerSlot), WorldIndex: s.StepNumber,
-			}), []string{fmt.Sprintf("%s=gang-step/%d/%d", pmiAddressVariable, s.StepNumber, rank)})
+			}), []string{fmt.Sprintf("%s=gang-step/%d/%d", pmiAddressVariable, s.StepNumber, rank), defaultTemporaryDirectory})
 			specs = append(specs, &taskSpec{
 				Arguments: program.Arguments, Directory: program.Directory, SearchPath: program.SearchPath, Attributes: attributes,
 				Environment: launcher.SetVariables(guestprogram.MergeEnvironment(defaults, inherited), s.listTaskVariables(rank)...),
