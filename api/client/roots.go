@@ -21,7 +21,17 @@ import (
 const maxPathEntryCount = 512
 
 // addRoots returns a copy of spec with all roots of the job, and adds them to packOptions.
-func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options SubmitOptions, packOptions *transfer.PackOptions) (*gangpb.JobSpec, error) {
+func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options SubmitOptions, packOptions *transfer.PackOptions) (completed *gangpb.JobSpec, err error) {
+	initialOptions := *packOptions
+	err = c.callWithSharingChecker(ctx, spec, options.IsInSeries, func(checker *sharingChecker) (err error) {
+		*packOptions = initialOptions
+		completed, err = c.addRootsWithChecker(ctx, checker, spec, options, packOptions)
+		return err
+	})
+	return completed, err
+}
+
+func (c *Client) addRootsWithChecker(ctx context.Context, checker *sharingChecker, spec *gangpb.JobSpec, options SubmitOptions, packOptions *transfer.PackOptions) (*gangpb.JobSpec, error) {
 	request := transfer.RootRequest{MountedPaths: spec.GetMounts(), UsedPaths: spec.GetUsedPaths(), NamedPaths: spec.GetNamedPaths(), PrivateDirectories: []string{"/tmp", "/var/tmp", "/dev/shm"}}
 	for _, entry := range spec.GetEnvironment() {
 		if home, isHome := strings.CutPrefix(entry, "HOME="); isHome && home != "" {
@@ -29,10 +39,6 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 		} else if paths, isPythonPath := strings.CutPrefix(entry, "PYTHONPATH="); isPythonPath {
 			request.PythonPaths = filepath.SplitList(paths)
 		}
-	}
-	checker, err := c.getSharingChecker(ctx, spec, options.IsInSeries)
-	if err != nil {
-		return nil, err
 	}
 	request.SoftwareCache = &checker.software
 	request.SharedPaths, request.IsShared = checker.sharedPaths, func(directory string) bool { return checker.checkDirectory(ctx, directory).GetHasSameAccess() }

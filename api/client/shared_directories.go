@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"os"
@@ -8,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -40,6 +44,38 @@ type sharingChecker struct {
 	// addresses loses each host that does not answer.
 	addresses []*gangpb.HostAddress
 	results   map[string]*gangpb.CheckSharedDirectoryResponse
+	// unansweredDirectory is one about which no host has answered. The checker's results are then void.
+	unansweredDirectory string
+}
+
+func (s *sharingChecker) getUnansweredDirectory() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unansweredDirectory
+}
+
+// callWithSharingChecker repeats call until hosts have answered each of its questions, because silence does not mean that a directory is not shared.
+func (c *Client) callWithSharingChecker(ctx context.Context, spec *gangpb.JobSpec, isInSeries bool, call func(*sharingChecker) error) error {
+	var permanentErr error
+	err := repeatTransfer(ctx, func() error {
+		checker, err := c.getSharingChecker(ctx, spec, isInSeries)
+		if err == nil {
+			err = call(checker)
+		}
+		if checker == nil || checker.getUnansweredDirectory() == "" {
+			permanentErr = err
+			return nil
+		}
+		c.sharingChecker.CompareAndSwap(checker, nil)
+		// The leader waits for hosts that may still connect, and says why the job is refused if none does.
+		query := proto.CloneOf(spec)
+		query.Roots, query.After = nil, nil
+		if _, err := c.CreateJob(ctx, &gangpb.CreateJobRequest{Spec: query, DryRun: true}); err != nil {
+			return err
+		}
+		return status.Errorf(codes.Unavailable, "no host has answered whether it shares %s with this machine", checker.getUnansweredDirectory())
+	})
+	return cmp.Or(err, permanentErr)
 }
 
 // getSharingChecker lets the members of an ensemble or a series use one checker.
@@ -62,8 +98,14 @@ func (c *Client) getSharingChecker(ctx context.Context, spec *gangpb.JobSpec, is
 		}
 	}
 	for _, host := range response.GetHosts() {
-		if host.GetState() != gangpb.HostState_HOST_STATE_DOWN && host.GetState() != gangpb.HostState_HOST_STATE_SUSPECTED && (pinnedHost == "" || pinnedHost == host.GetDescription().GetName()) {
-			checker.addresses = append(checker.addresses, host.GetDescription().GetAddress())
+		if host.GetState() == gangpb.HostState_HOST_STATE_DOWN || host.GetState() == gangpb.HostState_HOST_STATE_SUSPECTED {
+			continue
+		}
+		checker.addresses = append(checker.addresses, host.GetDescription().GetAddress())
+		if host.GetDescription().GetName() == pinnedHost {
+			// The other hosts answer in its place only while it is down.
+			checker.addresses = checker.addresses[len(checker.addresses)-1:]
+			break
 		}
 	}
 	rand.Shuffle(len(checker.addresses), func(i, j int) {
@@ -84,7 +126,9 @@ func (s *sharingChecker) checkDirectory(ctx context.Context, directory string) *
 		request.IsDeclaredShared = slices.ContainsFunc(s.sharedPaths, func(shared string) bool { return pathname.IsWithin(directory, shared) })
 		if identity, err := livebase.IdentifyDirectory(directory, request.IsDeclaredShared); err == nil {
 			request.Identity, request.Access = identity.Text, identity.Access
-			result = s.askHosts(ctx, request)
+			if result = s.askHosts(ctx, request); result == nil {
+				s.unansweredDirectory = cmp.Or(s.unansweredDirectory, directory)
+			}
 		}
 		s.results[directory] = result
 	}
