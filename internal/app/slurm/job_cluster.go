@@ -150,7 +150,11 @@ func (c *jobCluster) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, option
 	}
 	spec.Environment = removeGuestPaths(spec.GetEnvironment())
 	child := &gangpb.ChildJob{RequestId: fmt.Sprint(c.requestID, "/", spec.GetSlurm().GetArray().GetIndex()), Spec: spec, Stdin: script, DryRun: options.DryRun}
-	result, err := c.callAfterCommit(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Submit{Submit: child}})
+	call := c.callAfterCommit
+	if options.DryRun {
+		call = c.call // The commit must follow the files that sbatch creates after a dry run.
+	}
+	result, err := call(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Submit{Submit: child}})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.numbers[result.GetJob().GetId()] = result.GetJob().GetNumber()
