@@ -19,8 +19,17 @@ var errStreamEnded = status.Error(codes.Unavailable, "the manager ended the stre
 
 // FollowJob calls onChange, if it is not nil, with the job now and after every change, and
 // returns the job once it has ended. It waits without limit for managers that are unreachable.
+// For a job that is requeued, it continues with the next run.
 func (c *Client) FollowJob(ctx context.Context, idOrName string, onChange func(*gangpb.Job)) (*gangpb.Job, error) {
-	return c.followJobUntil(ctx, idOrName, onChange, func(job *gangpb.Job) bool { return job.GetState().IsFinal() })
+	for {
+		job, err := c.followJobUntil(ctx, idOrName, onChange, func(job *gangpb.Job) bool { return job.GetState().IsFinal() })
+		if idOrName = job.GetSpec().GetSlurm().GetNextRunId(); err != nil || idOrName == "" {
+			return job, err
+		}
+		if _, err := c.followDelivery(ctx, job); err != nil && status.Code(err) != codes.NotFound {
+			return nil, err
+		}
+	}
 }
 
 // RequestDelivery has the effect of SubmitOptions.IsUnattended on a job that is not yet ending.

@@ -164,8 +164,10 @@ func (b *batchSubmission) submitJobs(ctx context.Context) ([]*gangpb.Job, error)
 	buildSpec := func(position int) *gangpb.JobSpec {
 		return b.buildTaskSpec(&gangpb.ArrayTask{JobNumber: jobs[0].GetNumber(), Index: array.indexes[position], MaxRunningCount: array.maxRunningCount})
 	}
+	first := buildSpec(0)
+	first.Slurm.Array.AwaitedTaskCount = uint32(len(jobs))
 	var err error
-	if jobs[0], err = b.submitJob(ctx, buildSpec(0), isDryRun); err != nil || isDryRun {
+	if jobs[0], err = b.submitJob(ctx, first, isDryRun); err != nil || isDryRun {
 		return jobs[:1], err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -256,10 +258,16 @@ func (b *batchSubmission) resolveDependencies(ctx context.Context) error {
 func (b *batchSubmission) buildTaskSpec(task *gangpb.ArrayTask) *gangpb.JobSpec {
 	spec := b.completeSpec(b.common, b.request, b.script, task)
 	for index, entry := range b.request.dependencies {
-		for _, earlier := range b.earlierJobs[index] {
-			if other := earlier.GetSlurm().GetArray(); !entry.isCorresponding || task == nil || other == nil || other.GetIndex() == task.GetIndex() {
-				spec.After = append(spec.After, &gangpb.Dependency{Job: earlier.GetId(), Condition: entry.condition, IsOrderOnly: true})
-			}
+		awaited := b.earlierJobs[index]
+		// A task without a counterpart waits for the whole array.
+		if position := slices.IndexFunc(awaited, func(earlier *gangpb.JobSummary) bool {
+			other := earlier.GetSlurm().GetArray()
+			return entry.isCorresponding && task != nil && other != nil && other.GetIndex() == task.GetIndex()
+		}); position >= 0 {
+			awaited = awaited[position : position+1]
+		}
+		for _, earlier := range awaited {
+			spec.After = append(spec.After, &gangpb.Dependency{Job: earlier.GetId(), Condition: entry.condition, IsOrderOnly: true})
 		}
 	}
 	return spec
@@ -290,9 +298,6 @@ func waitForJobs(ctx context.Context, cluster Cluster, jobs []*gangpb.Job) error
 	var highest ExitCode
 	for _, job := range jobs {
 		job, err := cluster.FollowJob(ctx, job.GetId(), nil)
-		for err == nil && job.GetSpec().GetSlurm().GetNextRunId() != "" {
-			job, err = cluster.FollowJob(ctx, job.GetSpec().GetSlurm().GetNextRunId(), nil)
-		}
 		if err == nil {
 			job, err = cluster.WaitForDelivery(ctx, job)
 		}

@@ -220,6 +220,8 @@ func (c *Core) reconcile() {
 		// The records may name checkpoints that are gone, and outputs that are written.
 		return
 	}
+	c.failLostOutputs()
+	c.completeArrays()
 	c.replacePreviousRuns()
 	c.chains.advanceChains()
 	c.scheduleJobs()

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pki"
@@ -20,6 +22,9 @@ const maxOverlayLossCount = 3
 
 // maxOverlayRefusalCount hosts may lack the disk space for one input, before its job fails.
 const maxOverlayRefusalCount = 3
+
+// ClientOutputTimeout is how long after a job's end its successors wait for a client to write its output, before they inherit it.
+const ClientOutputTimeout = 30 * time.Second
 
 // The conditions of a dependency, under short names.
 const (
@@ -68,6 +73,9 @@ func (s *jobSet) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) 
 			return status.Errorf(status.Code(err), "cannot run after %s: %s", requested.GetJob(), status.Convert(err).Message())
 		}
 		for _, j := range jobs {
+			if requested.GetCondition() != conditionStarted {
+				j = s.findNewestRun(j)
+			}
 			dependency := &gangpb.Dependency{Job: j.GetId(), Condition: requested.GetCondition(), IsOrderOnly: requested.GetIsOrderOnly()}
 			if isEnsemble {
 				dependency.Subdirectory = j.GetSpec().GetName()
@@ -91,7 +99,7 @@ func (s *jobSet) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) 
 // listSingletonDependencies returns one for each job of caller that has the name of spec, and may still run or change files.
 func (s *jobSet) listSingletonDependencies(caller pki.Identity, spec *gangpb.JobSpec) (dependencies []*gangpb.Dependency) {
 	for _, j := range s.jobs {
-		if j.GetOwner().GetName() == caller.Name && j.GetSpec().GetName() == spec.GetName() && !isSharedInput(j.Job) && (!j.GetState().IsFinal() || j.IsDeliveryPending()) {
+		if j.GetOwner().GetName() == caller.Name && j.GetSpec().GetName() == spec.GetName() && !isSharedInput(j.Job) && !j.hasRunEnded() {
 			dependencies = append(dependencies, &gangpb.Dependency{Job: j.GetId(), Condition: conditionEnded, IsOrderOnly: true})
 		}
 	}
@@ -99,9 +107,10 @@ func (s *jobSet) listSingletonDependencies(caller pki.Identity, spec *gangpb.Job
 }
 
 // meetsCondition reports whether j has done what dependency waits for.
-func (j *job) meetsCondition(dependency *gangpb.Dependency) bool {
+func (s *jobSet) meetsCondition(j *job, dependency *gangpb.Dependency) bool {
 	isOrderOnly := dependency.GetIsOrderOnly()
-	hasEnded := j.GetState().IsFinal() && (!isOrderOnly || !j.IsDeliveryPending())
+	// Any other dependent inherits the files that are not written.
+	hasEnded := s.hasEnded(j) || !isOrderOnly && j.GetState().IsFinal() && s.havePreviousRunsEnded(j)
 	hasSucceeded := j.GetState() == stateSucceeded && (!isOrderOnly || j.explainUnwrittenOutput() == "")
 	switch dependency.GetCondition() {
 	case conditionStarted:
@@ -150,7 +159,7 @@ func (s *jobSet) canChainContinue(j *job, results map[*job]bool) bool {
 		results[j] = j.isStoppedByDependency() && !slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
 			earlier := s.jobsByID[dependency.GetJob()]
 			if earlier != nil && dependency.GetCondition() != conditionSucceeded {
-				return earlier.GetState() == stateSucceeded && !earlier.meetsCondition(dependency)
+				return earlier.GetState() == stateSucceeded && !s.meetsCondition(earlier, dependency)
 			}
 			if earlier != nil && earlier.isStoppedByDependency() {
 				return !s.canChainContinue(earlier, results)
@@ -165,11 +174,26 @@ func (s *jobSet) canChainContinue(j *job, results map[*job]bool) bool {
 func (s *jobSet) findDependent(j *job) *job {
 	for _, other := range s.jobs {
 		if other.GetAwaitsDependencies() && (!other.GetState().IsFinal() || j.GetState() == stateSucceeded && s.canChainContinue(other, map[*job]bool{})) &&
-			slices.ContainsFunc(other.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool { return dependency.GetJob() == j.GetId() }) {
+			slices.ContainsFunc(other.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
+				return dependency.GetJob() == j.GetId() && (!dependency.GetIsOrderOnly() || other.GetSpec().GetSlurm().GetPreviousRunId() == j.GetId())
+			}) {
 			return other
 		}
 	}
 	return nil
+}
+
+// dropMetDependencies precedes the removal of j. Jobs that only wait for its end need no record of it, so they cannot keep it.
+func (r *chainRunner) dropMetDependencies(j *job) {
+	isMet := func(dependency *gangpb.Dependency) bool {
+		return dependency.GetJob() == j.GetId() && dependency.GetIsOrderOnly() && (dependency.GetCondition() == conditionEnded || r.meetsCondition(j, dependency))
+	}
+	for _, other := range r.jobs {
+		if other.GetAwaitsDependencies() && slices.ContainsFunc(other.GetSpec().GetAfter(), isMet) {
+			other.Spec.After = slices.DeleteFunc(other.Spec.After, isMet)
+			r.core.saveJob(other)
+		}
+	}
 }
 
 // explainFailedDependency returns why the job's dependencies will not succeed, or "".
@@ -178,7 +202,7 @@ func (r *chainRunner) explainFailedDependency(j *job) string {
 		switch earlier := r.jobsByID[dependency.GetJob()]; {
 		case earlier == nil:
 			return fmt.Sprintf("it runs after job %s, which was removed", dependency.GetJob())
-		case earlier.GetState() == stateSucceeded && dependency.GetCondition() == conditionFailed && !earlier.IsDeliveryPending() && !earlier.meetsCondition(dependency):
+		case earlier.GetState() == stateSucceeded && dependency.GetCondition() == conditionFailed && r.hasEnded(earlier) && !r.meetsCondition(earlier, dependency):
 			return fmt.Sprintf("it runs after a failure of %s, which succeeded", earlier.formatReference())
 		case dependency.GetCondition() != conditionSucceeded:
 		case earlier.isStoppedByDependency():
@@ -231,8 +255,11 @@ func (r *chainRunner) prepareInput(j *job) string {
 	var overlays []*gangpb.Dependency
 	for _, dependency := range j.GetSpec().GetAfter() {
 		earlier := r.jobsByID[dependency.GetJob()]
-		if !earlier.meetsCondition(dependency) {
-			return "waiting for " + earlier.formatReference()
+		if !r.meetsCondition(earlier, dependency) {
+			return joinClauses("; ", "waiting for "+earlier.formatReference(), earlier.explainAwaitedClient())
+		}
+		if !dependency.GetIsOrderOnly() && j.hasLiveBase() && r.expectsOutputSoon(earlier) {
+			return "waiting until the output of " + earlier.formatReference() + " is written"
 		}
 		if dependency.GetIsOrderOnly() || earlier.GetState() != stateSucceeded && earlier.GetCheckpoint().GetId() == 0 {
 			continue
@@ -274,10 +301,18 @@ func (r *chainRunner) prepareInput(j *job) string {
 	for _, dependency := range overlays {
 		view := r.core.buildTaskView(r.jobsByID[dependency.GetJob()])
 		view.Spec = &gangpb.JobSpec{WorkingDirectory: view.GetSpec().GetWorkingDirectory(), OutputDirectory: getRealOutputDirectory(view.GetSpec())}
+		view.HasUnfetchedOutput = r.jobsByID[dependency.GetJob()].AwaitsFetch()
 		request.Dependencies = append(request.Dependencies, view)
 	}
 	r.tasks.startTask(&j.task, target, request, func(result CallResult) { r.completeOverlay(j, target, result) })
 	return preparing
+}
+
+// expectsOutputSoon reports whether a host or a client is about to write the output of earlier. A successor with a live base waits for that,
+// because an inherited copy would hide the appends of other jobs and each later change.
+func (r *chainRunner) expectsOutputSoon(earlier *job) bool {
+	return earlier.IsDeliveryExpected() ||
+		earlier.awaitsClient() && !r.hasReachedTime(timestamppb.New(earlier.GetEndTime().AsTime().Add(ClientOutputTimeout)))
 }
 
 func (r *chainRunner) planOverlay(j *job, target *host) (*gangpb.CheckpointPlan, error) {

@@ -196,7 +196,7 @@ func (j *job) exchangeCheckpoints() {
 
 // isResumable reports whether the job has ended and can run again.
 func (j *job) isResumable() bool {
-	return j.GetState().IsFinal() && j.GetState() != stateSucceeded && isRestorable(j.getResumePoint())
+	return j.GetState().IsFinal() && j.GetState() != stateSucceeded && !j.isReplaced() && isRestorable(j.getResumePoint())
 }
 
 // isRestorable reports whether checkpoint exists, and every image of it has a copy.

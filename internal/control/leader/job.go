@@ -39,6 +39,9 @@ type job struct {
 	isWaitReasonQuota bool
 	// deferral is why a startGate keeps the job out of the queue.
 	deferral gangpb.WaitCause
+	// submittedTaskCount and taskSubmittedAt follow an incomplete array of which the job is the first task.
+	submittedTaskCount int
+	taskSubmittedAt    time.Duration
 	// waitingSince is when the job began to wait for hosts, or when its upload was last renewed.
 	waitingSince  time.Duration
 	overtakeCount int

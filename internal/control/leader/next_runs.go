@@ -73,6 +73,14 @@ func buildNextRunSpec(previous *job) *gangpb.JobSpec {
 // isReplaced reports whether the job's next run has its number.
 func (j *job) isReplaced() bool { return j.GetSpec().GetSlurm().GetNextRunId() != "" }
 
+// findNewestRun returns the run that has the number which j had, unless that run was removed.
+func (s *jobSet) findNewestRun(j *job) *job {
+	if next := s.jobsByID[j.GetSpec().GetSlurm().GetNextRunId()]; next != nil {
+		return s.findNewestRun(next)
+	}
+	return j
+}
+
 // isCurrentRun is false for a job that is replaced, and for a next run that has not replaced its previous one.
 func (s *jobSet) isCurrentRun(j *job) bool {
 	previous := s.jobsByID[j.GetSpec().GetSlurm().GetPreviousRunId()]
@@ -93,12 +101,13 @@ func (c *Core) replacePreviousRuns() {
 // replaceRun marks previous last. After any prefix of its changes, the next term restores the numbers and repeats it.
 func (c *Core) replaceRun(previous, next *job) {
 	for _, j := range c.jobs {
-		if j == next || !j.GetAwaitsDependencies() {
+		// As in Slurm, a job that the failure of previous has canceled stays so.
+		if j == next || !j.GetAwaitsDependencies() || j.GetState().IsFinal() {
 			continue
 		}
 		isChanged := false
 		for _, dependency := range j.GetSpec().GetAfter() {
-			if dependency.GetJob() == previous.GetId() && dependency.GetIsOrderOnly() && dependency.GetCondition() != conditionStarted {
+			if dependency.GetJob() == previous.GetId() && dependency.GetCondition() != conditionStarted {
 				dependency.Job, isChanged = next.GetId(), true
 			}
 		}

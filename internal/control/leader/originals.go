@@ -14,11 +14,14 @@ type originalsCleanup struct {
 	isDone  bool
 }
 
+func (j *job) hasLiveBase() bool {
+	return j.GetSpec().GetHasLiveWorkingDirectory() || slices.ContainsFunc(j.GetSpec().GetRoots(), (*gangpb.Root).GetHasLiveBase)
+}
+
 // requestCleanup precedes the removal of j.
 func (d *deliverer) requestCleanup(j *job) {
 	spec := j.GetSpec()
-	hasLiveBase := spec.GetHasLiveWorkingDirectory() || slices.ContainsFunc(spec.GetRoots(), (*gangpb.Root).GetHasLiveBase)
-	if !hasLiveBase || j.GetState() == stateSucceeded || j.GetCheckpoint().GetId() == 0 {
+	if !j.hasLiveBase() || j.GetState() == stateSucceeded || j.GetCheckpoint().GetId() == 0 {
 		return
 	}
 	view := &gangpb.Job{

@@ -11,29 +11,23 @@ import (
 // maxSlurmTextLength bounds each text of a gangpb.SlurmJob, which every listing includes.
 const maxSlurmTextLength = 1024
 
-// startGate defers queued jobs for their begin times and the limits of their arrays, during one pass over the queue.
+// startGate defers queued jobs for their begin times and for their arrays, during one pass over the queue.
 type startGate struct {
 	*termClock
 	// memberCounts has, by array, the members that have started and not ended, or have passed the gate.
 	memberCounts map[arrayKey]uint32
-}
-
-type arrayKey struct {
-	owner     string
-	jobNumber uint64
-}
-
-// findLimitedArray returns a limit of 0 unless the job is a member of an array with max_running_count.
-func (j *job) findLimitedArray() (key arrayKey, limit uint32) {
-	array := j.GetSpec().GetSlurm().GetArray()
-	return arrayKey{j.GetOwner().GetName(), array.GetJobNumber()}, array.GetMaxRunningCount()
+	// isIncomplete has the arrays whose tasks are still being submitted.
+	isIncomplete map[arrayKey]bool
 }
 
 func (c *Core) newStartGate() startGate {
-	gate := startGate{termClock: &c.termClock, memberCounts: map[arrayKey]uint32{}}
+	gate := startGate{termClock: &c.termClock, memberCounts: map[arrayKey]uint32{}, isIncomplete: map[arrayKey]bool{}}
 	for _, j := range c.jobs {
-		if key, limit := j.findLimitedArray(); limit > 0 && j.GetIncarnation() > 0 && !j.GetState().IsFinal() {
-			gate.memberCounts[key]++
+		if j.getArrayTask().GetMaxRunningCount() > 0 && j.GetStartTime() != nil && !j.hasRunEnded() {
+			gate.memberCounts[j.getArrayKey()]++
+		}
+		if j.getArrayTask().GetAwaitedTaskCount() > 0 {
+			gate.isIncomplete[j.getArrayKey()] = true
 		}
 	}
 	return gate
@@ -41,13 +35,17 @@ func (c *Core) newStartGate() startGate {
 
 // checkJob returns why a queued job that has never started must wait, or WAIT_CAUSE_NONE and "".
 func (g startGate) checkJob(j *job) (gangpb.WaitCause, string) {
-	if j.GetState() != stateQueued || j.GetIncarnation() > 0 {
+	if j.GetState() != stateQueued || j.GetStartTime() != nil {
 		return gangpb.WaitCause_WAIT_CAUSE_NONE, ""
 	}
 	if begin := j.GetSpec().GetBeginTime(); begin != nil && !g.hasReachedTime(begin) {
 		return gangpb.WaitCause_WAIT_CAUSE_BEGIN_TIME, "waiting for its begin time, " + begin.AsTime().Format(time.RFC3339)
 	}
-	if key, limit := j.findLimitedArray(); limit > 0 {
+	key := j.getArrayKey()
+	if g.isIncomplete[key] {
+		return gangpb.WaitCause_WAIT_CAUSE_DEPENDENCY, fmt.Sprintf("waiting until all tasks of array %d are submitted", key.jobNumber)
+	}
+	if limit := j.getArrayTask().GetMaxRunningCount(); limit > 0 {
 		if g.memberCounts[key] >= limit {
 			return gangpb.WaitCause_WAIT_CAUSE_ARRAY_LIMIT, fmt.Sprintf("array %d runs at most %d jobs at once", key.jobNumber, limit)
 		}

@@ -71,7 +71,7 @@ func (c *Core) createJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if err := c.resolveDependencies(caller, spec); err != nil {
 		return nil, err
 	}
-	if err := c.checkIrreplaceableJobs(caller.Name); err != nil {
+	if err := cmp.Or(c.checkArrayMembership(caller.Name, spec), c.checkIrreplaceableJobs(caller.Name)); err != nil {
 		return nil, err
 	}
 	owner := &gangpb.Owner{Name: caller.Name, Uid: caller.UID, Gid: caller.GID}

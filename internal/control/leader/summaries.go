@@ -24,7 +24,7 @@ func (c *Core) ListJobSummaries(request *gangpb.ListJobSummariesRequest) []*gang
 	for _, j := range c.jobs {
 		switch {
 		case isSharedInput(j.Job) || !c.isCurrentRun(j):
-		case request.GetActiveOnly() && j.GetState().IsFinal() && !j.IsDeliveryPending():
+		case request.GetActiveOnly() && c.hasEnded(j):
 		case len(isRequested) == 0 || isRequested[j.GetNumber()] || isRequested[j.GetSpec().GetSlurm().GetArray().GetJobNumber()]:
 			summaries = append(summaries, c.buildSummary(j))
 		}
@@ -42,14 +42,14 @@ func (c *Core) buildSummary(j *job) *gangpb.JobSummary {
 	summary := &gangpb.JobSummary{
 		Id: saved.GetId(), Number: saved.GetNumber(), Name: spec.GetName(), Owner: saved.GetOwner(),
 		State: saved.GetState(), Cause: saved.GetCause().GetKind(), ExitCode: saved.GetExitCode(), WaitCause: j.getWaitCause(),
-		Reason:     truncateText(joinClauses("; ", saved.GetReason(), j.waitReason, j.explainUnwrittenOutput()), maxSummaryReasonLength),
+		Reason:     truncateText(joinClauses("; ", saved.GetReason(), j.waitReason, j.explainUnwrittenOutput(), j.explainAwaitedClient()), maxSummaryReasonLength),
 		SubmitTime: saved.GetSubmitTime().GetSeconds(), StartTime: saved.GetStartTime().GetSeconds(),
 		EndTime: saved.GetEndTime().GetSeconds(), BeginTime: spec.GetBeginTime().GetSeconds(),
 		RunSeconds: int64(c.getRunTime(j) / time.Second), TimeLimitSeconds: spec.GetTimeLimit().GetSeconds(),
 		RankCount: uint32(spec.CountRanks()), VmCount: uint32(spec.CountVMs()),
 		CpusPerRank: spec.GetCpusPerRank(), MemoryBytesPerRank: spec.GetMemoryBytesPerRank(), Priority: spec.GetPriority(),
 		WorkingDirectory: directory[:min(len(directory), maxSummaryDirectoryLength)], Slurm: spec.GetSlurm(),
-		IsCompleting:       saved.IsDeliveryPending() || saved.GetStopRequest() != nil && !saved.GetState().IsFinal(),
+		IsCompleting:       !c.hasEnded(j) && (saved.GetState().IsFinal() || saved.GetStopRequest() != nil),
 		HasUnwrittenOutput: j.explainUnwrittenOutput() != "",
 	}
 	if holdsHosts(saved) {

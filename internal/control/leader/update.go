@@ -86,6 +86,8 @@ func checkUpdatable(j *job, resume bool) error {
 	switch {
 	case j.isPlaced() && j.GetStopRequest() != nil || j.isRepeatingStop():
 		return status.Errorf(codes.FailedPrecondition, "cannot %s job %s: it is ending; `gang wait %[2]s` returns once it has", operation, j.GetId())
+	case j.isReplaced():
+		return status.Errorf(codes.FailedPrecondition, "cannot %s job %s: it has been requeued as job %s", operation, j.GetId(), j.GetSpec().GetSlurm().GetNextRunId())
 	case j.GetState() == stateUploading && resume:
 		return newStateError(operation, j)
 	case !j.GetState().IsFinal() || resume && j.isResumable():

@@ -1,0 +1,99 @@
+package leader
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// sbatch submits the tasks of an array one by one. None starts before all exist, so whatever a task does with
+// the array's number applies to all of them. Until then, the first task has ArrayTask.awaited_task_count.
+
+// ArraySubmissionTimeout is how long an incomplete array waits for a further task, before its tasks are canceled.
+const ArraySubmissionTimeout = 5 * time.Minute
+
+type arrayKey struct {
+	owner     string
+	jobNumber uint64
+}
+
+// getArrayTask returns nil unless the job is a member of an array.
+func (j *job) getArrayTask() *gangpb.ArrayTask { return j.GetSpec().GetSlurm().GetArray() }
+
+func (j *job) getArrayKey() arrayKey {
+	return arrayKey{j.GetOwner().GetName(), j.getArrayTask().GetJobNumber()}
+}
+
+func (s *jobSet) listArrayTasks(key arrayKey) (tasks []*job) {
+	for _, j := range s.jobs {
+		if j.getArrayKey() == key {
+			tasks = append(tasks, j)
+		}
+	}
+	return tasks
+}
+
+// checkArrayMembership refuses a job of owner that would join another user's array, or one that was given up.
+func (s *jobSet) checkArrayMembership(owner string, spec *gangpb.JobSpec) error {
+	number := spec.GetSlurm().GetArray().GetJobNumber()
+	if number == 0 {
+		return nil
+	}
+	tasks := s.listArrayTasks(arrayKey{owner, number})
+	if len(tasks) == 0 {
+		return status.Errorf(codes.InvalidArgument, "invalid job: %s has no array with the number %d", owner, number)
+	}
+	for _, task := range tasks {
+		if task.GetState() == stateCanceled && task.GetCause().GetKind() == gangpb.CauseUploadTimeout {
+			return status.Errorf(codes.FailedPrecondition, "array %d was canceled: %s", number, task.GetReason())
+		}
+	}
+	return nil
+}
+
+// completeArrays releases each array whose tasks are all submitted, and cancels each one whose submitter has gone.
+func (c *Core) completeArrays() {
+	for _, first := range c.jobs {
+		awaitedCount := int(first.getArrayTask().GetAwaitedTaskCount())
+		if awaitedCount == 0 {
+			continue
+		}
+		tasks, submittedCount := c.listArrayTasks(first.getArrayKey()), 0
+		for _, task := range tasks {
+			if task.GetCheckpoint() != nil {
+				submittedCount++
+			}
+		}
+		if submittedCount != first.submittedTaskCount || c.isSubmitterUnfinished(first) {
+			first.submittedTaskCount, first.taskSubmittedAt = submittedCount, c.uptime
+		}
+		if submittedCount < awaitedCount {
+			if !c.hasReached(first.taskSubmittedAt + ArraySubmissionTimeout) {
+				continue
+			}
+			c.cancelIncompleteArray(tasks, fmt.Sprintf("sbatch submitted %d of the %d tasks, and was then silent for %v", submittedCount, awaitedCount, ArraySubmissionTimeout))
+		}
+		first.getArrayTask().AwaitedTaskCount = 0
+		c.saveJob(first)
+	}
+}
+
+// isSubmitterUnfinished reports whether a job has submitted j and may still run. Its sbatch continues after any outage or suspension.
+func (s *jobSet) isSubmitterUnfinished(j *job) bool {
+	parentID, _, _ := strings.Cut(j.record.GetRequestId(), "/")
+	parent := s.jobsByID[parentID]
+	return parent != nil && !parent.GetState().IsFinal()
+}
+
+func (c *Core) cancelIncompleteArray(tasks []*job, reason string) {
+	for _, task := range tasks {
+		if !task.GetState().IsFinal() {
+			c.stopJob(task, &gangpb.JobResult{State: stateCanceled, ExitCode: exitCodeFailure, Reason: reason, Cause: &gangpb.Cause{Kind: gangpb.CauseUploadTimeout}})
+		}
+	}
+}
