@@ -1525,6 +1525,8 @@ type Job struct {
 	TimeAccount *TimeAccount `protobuf:"bytes,30,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
 	// The job has ended, was not canceled, and no client has confirmed its output. It does not expire.
 	HasUnfetchedOutput bool `protobuf:"varint,31,opt,name=has_unfetched_output,json=hasUnfetchedOutput" json:"has_unfetched_output,omitempty"`
+	// The output was fetched, but not to the output directory, which still lacks it.
+	IsFetchedElsewhere bool `protobuf:"varint,900,opt,name=is_fetched_elsewhere,json=isFetchedElsewhere" json:"is_fetched_elsewhere,omitempty"`
 	// The newest output that a client has confirmed.
 	FetchedCheckpointId uint64 `protobuf:"varint,400,opt,name=fetched_checkpoint_id,json=fetchedCheckpointId" json:"fetched_checkpoint_id,omitempty"`
 	// When the job last returned to the queue after a suspension or its end.
@@ -1744,6 +1746,13 @@ func (x *Job) GetTimeAccount() *TimeAccount {
 func (x *Job) GetHasUnfetchedOutput() bool {
 	if x != nil {
 		return x.HasUnfetchedOutput
+	}
+	return false
+}
+
+func (x *Job) GetIsFetchedElsewhere() bool {
+	if x != nil {
+		return x.IsFetchedElsewhere
 	}
 	return false
 }
@@ -3157,7 +3166,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xb5\x11\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xe8\x11\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -3183,7 +3192,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\bprogress\x18\x11 \x01(\v2\x14.gang.v1.JobProgressR\bprogress\x129\n" +
 	"\taddresses\x18\x12 \x03(\v2\x1b.gang.v1.Job.AddressesEntryR\taddresses\x127\n" +
 	"\ftime_account\x18\x1e \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x120\n" +
-	"\x14has_unfetched_output\x18\x1f \x01(\bR\x12hasUnfetchedOutput\x123\n" +
+	"\x14has_unfetched_output\x18\x1f \x01(\bR\x12hasUnfetchedOutput\x121\n" +
+	"\x14is_fetched_elsewhere\x18\x84\a \x01(\bR\x12isFetchedElsewhere\x123\n" +
 	"\x15fetched_checkpoint_id\x18\x90\x03 \x01(\x04R\x13fetchedCheckpointId\x12>\n" +
 	"\frequeue_time\x18\x91\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\x12#\n" +
 	"\rhas_only_logs\x18\x8c\x01 \x01(\bR\vhasOnlyLogs\x12D\n" +

@@ -32,7 +32,10 @@ type JobCall struct {
 	//	*JobCall_Submit
 	//	*JobCall_Cancel
 	//	*JobCall_Kill
-	Kind          isJobCall_Kind `protobuf_oneof:"kind"`
+	//	*JobCall_Signal
+	Kind isJobCall_Kind `protobuf_oneof:"kind"`
+	// For cancel, kill and signal. A repeated call with the same value changes nothing.
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +122,22 @@ func (x *JobCall) GetKill() string {
 	return ""
 }
 
+func (x *JobCall) GetSignal() *JobCallSignal {
+	if x != nil {
+		if x, ok := x.Kind.(*JobCall_Signal); ok {
+			return x.Signal
+		}
+	}
+	return nil
+}
+
+func (x *JobCall) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 type isJobCall_Kind interface {
 	isJobCall_Kind()
 }
@@ -146,6 +165,10 @@ type JobCall_Kill struct {
 	Kill string `protobuf:"bytes,5,opt,name=kill,oneof"`
 }
 
+type JobCall_Signal struct {
+	Signal *JobCallSignal `protobuf:"bytes,7,opt,name=signal,oneof"`
+}
+
 func (*JobCall_AwaitCommit) isJobCall_Kind() {}
 
 func (*JobCall_List) isJobCall_Kind() {}
@@ -155,6 +178,69 @@ func (*JobCall_Submit) isJobCall_Kind() {}
 func (*JobCall_Cancel) isJobCall_Kind() {}
 
 func (*JobCall_Kill) isJobCall_Kind() {}
+
+func (*JobCall_Signal) isJobCall_Kind() {}
+
+// JobCallSignal is a signal for a job of the same owner.
+type JobCallSignal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           string                 `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Number        int32                  `protobuf:"varint,2,opt,name=number" json:"number,omitempty"`
+	Target        SignalTarget           `protobuf:"varint,3,opt,name=target,enum=gang.v1.SignalTarget" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobCallSignal) Reset() {
+	*x = JobCallSignal{}
+	mi := &file_api_gangpb_job_call_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobCallSignal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobCallSignal) ProtoMessage() {}
+
+func (x *JobCallSignal) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_call_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobCallSignal.ProtoReflect.Descriptor instead.
+func (*JobCallSignal) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *JobCallSignal) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *JobCallSignal) GetNumber() int32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *JobCallSignal) GetTarget() SignalTarget {
+	if x != nil {
+		return x.Target
+	}
+	return SignalTarget_SIGNAL_TARGET_ALL
+}
 
 // ChildJob is a job with the roots and the view of the hosts of the job that submits it.
 type ChildJob struct {
@@ -172,7 +258,7 @@ type ChildJob struct {
 
 func (x *ChildJob) Reset() {
 	*x = ChildJob{}
-	mi := &file_api_gangpb_job_call_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +270,7 @@ func (x *ChildJob) String() string {
 func (*ChildJob) ProtoMessage() {}
 
 func (x *ChildJob) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_call_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +283,7 @@ func (x *ChildJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildJob.ProtoReflect.Descriptor instead.
 func (*ChildJob) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChildJob) GetRequestId() string {
@@ -243,7 +329,7 @@ type JobCallResult struct {
 
 func (x *JobCallResult) Reset() {
 	*x = JobCallResult{}
-	mi := &file_api_gangpb_job_call_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +341,7 @@ func (x *JobCallResult) String() string {
 func (*JobCallResult) ProtoMessage() {}
 
 func (x *JobCallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_call_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +354,7 @@ func (x *JobCallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobCallResult.ProtoReflect.Descriptor instead.
 func (*JobCallResult) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JobCallResult) GetErrorCode() uint32 {
@@ -310,14 +396,21 @@ var File_api_gangpb_job_call_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_call_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/gangpb/job_call.proto\x12\agang.v1\x1a\x14api/gangpb/job.proto\x1a\x1capi/gangpb/job_summary.proto\"\xcb\x01\n" +
+	"\x19api/gangpb/job_call.proto\x12\agang.v1\x1a\x14api/gangpb/job.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/signal.proto\"\x9c\x02\n" +
 	"\aJobCall\x12#\n" +
 	"\fawait_commit\x18\x01 \x01(\bH\x00R\vawaitCommit\x126\n" +
 	"\x04list\x18\x02 \x01(\v2 .gang.v1.ListJobSummariesRequestH\x00R\x04list\x12+\n" +
 	"\x06submit\x18\x03 \x01(\v2\x11.gang.v1.ChildJobH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x04 \x01(\tH\x00R\x06cancel\x12\x14\n" +
-	"\x04kill\x18\x05 \x01(\tH\x00R\x04killB\x06\n" +
-	"\x04kind\"~\n" +
+	"\x04kill\x18\x05 \x01(\tH\x00R\x04kill\x120\n" +
+	"\x06signal\x18\a \x01(\v2\x16.gang.v1.JobCallSignalH\x00R\x06signal\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestIdB\x06\n" +
+	"\x04kind\"h\n" +
+	"\rJobCallSignal\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x05R\x06number\x12-\n" +
+	"\x06target\x18\x03 \x01(\x0e2\x15.gang.v1.SignalTargetR\x06target\"~\n" +
 	"\bChildJob\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12$\n" +
@@ -345,27 +438,31 @@ func file_api_gangpb_job_call_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_job_call_proto_rawDescData
 }
 
-var file_api_gangpb_job_call_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_gangpb_job_call_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_gangpb_job_call_proto_goTypes = []any{
 	(*JobCall)(nil),                 // 0: gang.v1.JobCall
-	(*ChildJob)(nil),                // 1: gang.v1.ChildJob
-	(*JobCallResult)(nil),           // 2: gang.v1.JobCallResult
-	(*ListJobSummariesRequest)(nil), // 3: gang.v1.ListJobSummariesRequest
-	(*JobSpec)(nil),                 // 4: gang.v1.JobSpec
-	(*Job)(nil),                     // 5: gang.v1.Job
-	(*JobSummary)(nil),              // 6: gang.v1.JobSummary
+	(*JobCallSignal)(nil),           // 1: gang.v1.JobCallSignal
+	(*ChildJob)(nil),                // 2: gang.v1.ChildJob
+	(*JobCallResult)(nil),           // 3: gang.v1.JobCallResult
+	(*ListJobSummariesRequest)(nil), // 4: gang.v1.ListJobSummariesRequest
+	(SignalTarget)(0),               // 5: gang.v1.SignalTarget
+	(*JobSpec)(nil),                 // 6: gang.v1.JobSpec
+	(*Job)(nil),                     // 7: gang.v1.Job
+	(*JobSummary)(nil),              // 8: gang.v1.JobSummary
 }
 var file_api_gangpb_job_call_proto_depIdxs = []int32{
-	3, // 0: gang.v1.JobCall.list:type_name -> gang.v1.ListJobSummariesRequest
-	1, // 1: gang.v1.JobCall.submit:type_name -> gang.v1.ChildJob
-	4, // 2: gang.v1.ChildJob.spec:type_name -> gang.v1.JobSpec
-	5, // 3: gang.v1.JobCallResult.job:type_name -> gang.v1.Job
-	6, // 4: gang.v1.JobCallResult.summaries:type_name -> gang.v1.JobSummary
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: gang.v1.JobCall.list:type_name -> gang.v1.ListJobSummariesRequest
+	2, // 1: gang.v1.JobCall.submit:type_name -> gang.v1.ChildJob
+	1, // 2: gang.v1.JobCall.signal:type_name -> gang.v1.JobCallSignal
+	5, // 3: gang.v1.JobCallSignal.target:type_name -> gang.v1.SignalTarget
+	6, // 4: gang.v1.ChildJob.spec:type_name -> gang.v1.JobSpec
+	7, // 5: gang.v1.JobCallResult.job:type_name -> gang.v1.Job
+	8, // 6: gang.v1.JobCallResult.summaries:type_name -> gang.v1.JobSummary
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_call_proto_init() }
@@ -375,12 +472,14 @@ func file_api_gangpb_job_call_proto_init() {
 	}
 	file_api_gangpb_job_proto_init()
 	file_api_gangpb_job_summary_proto_init()
+	file_api_gangpb_signal_proto_init()
 	file_api_gangpb_job_call_proto_msgTypes[0].OneofWrappers = []any{
 		(*JobCall_AwaitCommit)(nil),
 		(*JobCall_List)(nil),
 		(*JobCall_Submit)(nil),
 		(*JobCall_Cancel)(nil),
 		(*JobCall_Kill)(nil),
+		(*JobCall_Signal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -388,7 +487,7 @@ func file_api_gangpb_job_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_call_proto_rawDesc), len(file_api_gangpb_job_call_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

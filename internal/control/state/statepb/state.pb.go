@@ -607,6 +607,10 @@ type JobRecord struct {
 	CommitRestoredIncarnation uint64 `protobuf:"varint,700,opt,name=commit_restored_incarnation,json=commitRestoredIncarnation" json:"commit_restored_incarnation,omitempty"`
 	// The version at the job's newest commit, or at a cancellation with no restore since that commit. 0 in older records.
 	DecisionVersion uint64 `protobuf:"varint,701,opt,name=decision_version,json=decisionVersion" json:"decision_version,omitempty"`
+	// The request IDs of the newest cancellations that jobs have called for, newest last.
+	CancelRequestIds []string `protobuf:"bytes,900,rep,name=cancel_request_ids,json=cancelRequestIds" json:"cancel_request_ids,omitempty"`
+	// The generation of the job's checkpoint when it last submitted, canceled or signaled a job. A replay from an earlier one repeats that.
+	CallGeneration *gangpb.Generation `protobuf:"bytes,901,opt,name=call_generation,json=callGeneration" json:"call_generation,omitempty"`
 	// The job's usage up to save_time. Its removal adds that to the owner's UsageRecords.
 	Usage         []*DailyUsage `protobuf:"bytes,340,rep,name=usage" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -865,6 +869,20 @@ func (x *JobRecord) GetDecisionVersion() uint64 {
 		return x.DecisionVersion
 	}
 	return 0
+}
+
+func (x *JobRecord) GetCancelRequestIds() []string {
+	if x != nil {
+		return x.CancelRequestIds
+	}
+	return nil
+}
+
+func (x *JobRecord) GetCallGeneration() *gangpb.Generation {
+	if x != nil {
+		return x.CallGeneration
+	}
+	return nil
 }
 
 func (x *JobRecord) GetUsage() []*DailyUsage {
@@ -1214,7 +1232,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
 	"quarantine\x127\n" +
-	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\x9e\f\n" +
+	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\x8c\r\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1250,7 +1268,9 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x9a\x03 \x01(\x04R\aversion\x12*\n" +
 	"\x10restored_version\x18\x9b\x03 \x01(\x04R\x0frestoredVersion\x12?\n" +
 	"\x1bcommit_restored_incarnation\x18\xbc\x05 \x01(\x04R\x19commitRestoredIncarnation\x12*\n" +
-	"\x10decision_version\x18\xbd\x05 \x01(\x04R\x0fdecisionVersion\x120\n" +
+	"\x10decision_version\x18\xbd\x05 \x01(\x04R\x0fdecisionVersion\x12-\n" +
+	"\x12cancel_request_ids\x18\x84\a \x03(\tR\x10cancelRequestIds\x12=\n" +
+	"\x0fcall_generation\x18\x85\a \x01(\v2\x13.gang.v1.GenerationR\x0ecallGeneration\x120\n" +
 	"\x05usage\x18\xd4\x02 \x03(\v2\x19.gang.state.v1.DailyUsageR\x05usage\"D\n" +
 	"\n" +
 	"DailyUsage\x12\x10\n" +
@@ -1347,15 +1367,16 @@ var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	22, // 26: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
 	8,  // 27: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
 	14, // 28: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
-	6,  // 29: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
-	23, // 30: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
-	6,  // 31: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
-	14, // 32: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	22, // 29: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
+	6,  // 30: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
+	23, // 31: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	6,  // 32: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	14, // 33: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
