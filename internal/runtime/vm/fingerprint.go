@@ -129,6 +129,9 @@ func (r *Restoration) verifyFingerprint(ctx context.Context, saved *vmpb.File) e
 	defer file.close()
 	expected := saved.Fingerprint
 	if expected.Source == nil {
+		if err := r.checkGuestMayRead(saved.Path, file); err != nil {
+			return err
+		}
 		return verifySamples(file, expected)
 	}
 	actual, err := fileview.ReadIdentity(int(file), "")
@@ -141,7 +144,12 @@ func (r *Restoration) verifyFingerprint(ctx context.Context, saved *vmpb.File) e
 	case isSameFile && expected.Size <= maxOpenCopyBytes:
 		// A small file has a fingerprint because it changes in place, which a guest that had not stopped would see too.
 		return nil
-	case len(expected.Digest) == 0:
+	}
+	// The result of a comparison tells something of the contents.
+	if err := r.checkGuestMayRead(saved.Path, file); err != nil {
+		return err
+	}
+	if len(expected.Digest) == 0 {
 		return fmt.Errorf("it has inode %d and change time %s, expected %d and %s; with %d bytes it was too large for a digest",
 			actual.Inode, formatFileTime(actual.ChangeTime), expected.Source.Inode, formatFileTime(expected.Source.ChangeTimeNanoseconds), expected.Size)
 	}
@@ -151,7 +159,7 @@ func (r *Restoration) verifyFingerprint(ctx context.Context, saved *vmpb.File) e
 	}
 	digest, err := pending.Wait(ctx)
 	if err == nil && !bytes.Equal(digest[:], expected.Digest) {
-		err = fmt.Errorf("its first %d bytes have digest %s, expected %x", expected.Size, digest, expected.Digest)
+		err = fmt.Errorf("its first %d bytes differ from those at the checkpoint", expected.Size)
 	}
 	return err
 }

@@ -1,11 +1,13 @@
 package vm
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
 	"github.com/gang-cluster/gang/internal/storage/hostfile"
@@ -70,6 +72,29 @@ func (r *Restoration) probeHostAccess(state *vmpb.State) (isDenied, isExecuteOnl
 		}
 	}
 	return isDenied, isExecuteOnly, err
+}
+
+// checkGuestMayRead returns an error unless the guest can open file, which this process has opened at path, for reading.
+// It compares the inodes, because the guest's user may rename files between a check of the path and its use.
+func (r *Restoration) checkGuestMayRead(path []byte, file handle) error {
+	p := r.restorers[0].process
+	var opening, closing ptrace.Batch
+	call := opening.Add("open "+string(path), unix.SYS_OPENAT, currentDirectory, opening.PutBytes(path), hostFileFlags|unix.O_NOFOLLOW|unix.O_NOCTTY).AllowFailure()
+	if err := p.run(&opening); err != nil {
+		return err
+	} else if call.GetError() != nil {
+		return fmt.Errorf("it has changed, and the job's user cannot read it: %w", unix.Errno(-call.Result))
+	}
+	var actual unix.Stat_t
+	actualErr := unix.Stat(procfs.FormatPath(r.vm.pid, fmt.Sprint("fd/", call.Result)), &actual)
+	expected, expectedErr := file.stat()
+	closing.Add("close "+string(path), unix.SYS_CLOSE, call.Result)
+	if err := errors.Join(actualErr, expectedErr, p.run(&closing)); err != nil {
+		return err
+	} else if actual.Dev != expected.Dev || actual.Ino != expected.Ino {
+		return errors.New("it was replaced during the restore")
+	}
+	return nil
 }
 
 // openVerifiedFile opens path for a restorer, unless it no longer leads to the file that was verified.

@@ -163,6 +163,21 @@ func TestLargeOpenFileNeedsItsDigestOrItsChangeTime(t *testing.T) {
 	}
 }
 
+func TestRestoreDoesNotCompareAFileThatTheGuestMayNotRead(t *testing.T) {
+	t.Parallel()
+	r, directory := launchMountedShell(t, maxOpenCopyBytes+1)
+	r.freezeAndSave()
+	r.vm.Kill()
+	for _, script := range []string{"cp data new; chmod 600 new; mv new data", "printf x | dd of=data conv=notrunc"} {
+		change := exec.Command("sh", "-ec", script)
+		change.Dir = directory
+		check(t, change.Run())
+		err := r.prepareRestore().Load(r.ctx, r.image, nil)
+		expectError(t, "Load after "+script, err, ErrIncompatibleHost)
+		expectError(t, "Load after "+script, err, os.ErrPermission)
+	}
+}
+
 func TestOpenFileThatKeepsChangingIsReopenedByPath(t *testing.T) {
 	t.Parallel()
 	r, directory := launchMountedShell(t, 4)

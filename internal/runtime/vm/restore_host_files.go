@@ -58,7 +58,8 @@ func (r *Restoration) resolveHostFiles(ctx context.Context, state *vmpb.State) e
 		err := probe.verify(ctx)
 		if id := probe.saved.Id; err == nil && isExecuteOnly[id] {
 			r.executeOnlyFiles[id] = probe.file
-		} else if err == nil && isDenied[id] {
+		} else if probe.err == nil && isDenied[id] && !isExecuteOnly[id] {
+			// The error does not tell whether the contents are the saved ones.
 			err = fmt.Errorf("open %s: %w: %w", probe.saved.Path, os.ErrPermission, ErrIncompatibleHost)
 		}
 		if saved := probe.saved; errors.Is(err, ErrIncompatibleHost) && saved.HasCopy {
