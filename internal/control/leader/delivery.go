@@ -46,8 +46,9 @@ func (j *job) requestDelivery() {
 	}
 }
 
-// deliverOutputs has hosts write the pending outputs. Those for overlapping directories are written one at a time,
-// in the order in which the jobs ended, so that a job's files replace those of the job that it ran after.
+// deliverOutputs has hosts write the pending outputs. Those of one owner for overlapping directories are written one at a time,
+// in the order in which the jobs ended, so that a job's files replace those of the job that it ran after. Owners do not wait for
+// each other, because a user can delay their own output at will.
 func (d *deliverer) deliverOutputs() {
 	d.runCleanups()
 	var pending []*job
@@ -57,10 +58,14 @@ func (d *deliverer) deliverOutputs() {
 		}
 	}
 	slices.SortStableFunc(pending, compareEndTimes)
-	var outputs, chains deliveryQueue
-	pendingAncestors := map[*job]bool{}
+	var chains deliveryQueue
+	outputsByOwner, pendingAncestors := map[string]*deliveryQueue{}, map[*job]bool{}
 	for _, j := range pending {
-		isBusy, isStalled := outputs.addDelivery(j, listOutputPaths(j.GetSpec()))
+		owner := j.GetOwner().GetName()
+		if outputsByOwner[owner] == nil {
+			outputsByOwner[owner] = &deliveryQueue{}
+		}
+		isBusy, isStalled := outputsByOwner[owner].addDelivery(j, listOutputPaths(j.GetSpec()))
 		if isChainBusy, isChainStalled := chains.addDelivery(j, listChainPaths(j.GetSpec())); isChainBusy && d.hasPendingAncestor(j, pendingAncestors) {
 			isBusy, isStalled = true, isStalled || isChainStalled
 		}

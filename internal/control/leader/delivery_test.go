@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
 	"github.com/gang-cluster/gang/internal/control/leader"
 )
 
@@ -22,6 +23,18 @@ func TestOutputWaitsForAnEarlierOneInAnOverlappingDirectory(t *testing.T) {
 		if calls := listCalls[*gangpb.DeliverOutputRequest](h); len(calls) != expectedCallCount {
 			t.Errorf("%s and /results have %d deliveries at once, expected %d", realPath, len(calls), expectedCallCount)
 		}
+	}
+}
+
+func TestOutputDoesNotWaitForAnotherOwners(t *testing.T) {
+	h := newHarness(t, 4)
+	for _, owner := range []pki.Identity{ada, bob} {
+		job := h.submitAs(owner, newDeliveredSpec())
+		h.check(h.reportStarted(job))
+		h.commitOutput(h.commit(job), success)
+	}
+	if calls := listCalls[*gangpb.DeliverOutputRequest](h); len(calls) != 2 {
+		t.Errorf("two owners have %d deliveries at once, expected 2", len(calls))
 	}
 }
 

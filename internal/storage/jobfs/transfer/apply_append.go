@@ -69,8 +69,16 @@ func (t appendTarget) getLinkPath() string {
 	return path.Join(path.Dir(t.localPath), fmt.Sprintf("%sappend-%016x", dirformat.RecordPrefix, xxh3.HashString(t.changes.InputID+"/"+path.Base(t.localPath))))
 }
 
+// readLinkRecord returns fs.ErrNotExist for another user's link too.
+func (t appendTarget) readLinkRecord() (string, error) {
+	if info, err := t.root.Lstat(t.getLinkPath()); err != nil || !t.lease.private.isOwn(info) {
+		return "", fs.ErrNotExist
+	}
+	return t.root.Readlink(t.getLinkPath())
+}
+
 func (t appendTarget) loadRecord(inode uint64) (appendRecord, bool) {
-	text, err := t.root.Readlink(t.getLinkPath())
+	text, err := t.readLinkRecord()
 	if record, isValid := parseAppendRecord(text); err == nil && isValid && record.inode == inode {
 		return record, true
 	}
@@ -81,7 +89,7 @@ func (t appendTarget) loadRecord(inode uint64) (appendRecord, bool) {
 
 func (t appendTarget) saveRecord(r appendRecord) error {
 	text := fmt.Sprintf(appendRecordFormat, r.inode, time.Now().Unix(), r.runStart, r.runLength, r.runOffset, r.startHash, r.endHash, r.isComplete, r.tailStart, r.previousHash)
-	if _, err := t.root.Readlink(t.getLinkPath()); err != nil {
+	if _, err := t.readLinkRecord(); err != nil {
 		setAttribute := func() bool { return unix.Fsetxattr(int(t.file.Fd()), t.getAttributeName(), []byte(text), 0) == nil }
 		if setAttribute() || t.removeExpiredRecords() && setAttribute() {
 			return t.lease.runLongCall(t.file.Sync)

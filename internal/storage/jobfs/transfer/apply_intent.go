@@ -101,6 +101,6 @@ func (a *applier) completeRecord(isComplete bool) {
 		_ = a.lease.saveRecord(a.record)
 	} else if isComplete {
 		a.removeOriginals()
-		_ = a.lease.saveRecord(&outputRecord{saved: a.record.saved})
+		_ = a.lease.deleteRecord(a.record)
 	}
 }

@@ -136,5 +136,5 @@ func (l *Lease) DiscardOriginals() (err error) {
 		_ = l.root.attachDirectory(directory) // A file root has no originals, and neither has a root that is gone.
 	}
 	a.removeOriginals()
-	return l.saveRecord(&outputRecord{saved: a.record.saved})
+	return l.deleteRecord(a.record)
 }

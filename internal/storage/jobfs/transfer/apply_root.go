@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -246,19 +245,6 @@ func (o *outputRoot) listNames(localPath string) []string {
 	defer directory.Close()
 	names, _ := directory.Readdirnames(0)
 	return names
-}
-
-func (o *outputRoot) readFile(localPath string, maxBytes int64) ([]byte, error) {
-	file, err := o.OpenFile(localPath, unix.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	contents, err := io.ReadAll(io.LimitReader(file, maxBytes+1))
-	if int64(len(contents)) > maxBytes {
-		return nil, fmt.Errorf("%s exceeds %d bytes", localPath, maxBytes)
-	}
-	return contents, err
 }
 
 func (o *outputRoot) syncDirectory(localPath string) error {

@@ -44,6 +44,7 @@ type Lease struct {
 	token string
 	// file is nil if the directory admits no new file. Its subdirectories may still be writable.
 	file         *os.File
+	private      privateAttributes
 	isRegistered map[string]bool
 	onProgress   func()
 	// longCallCount counts the calls in progress whose duration depends on the amount of data.
@@ -121,7 +122,7 @@ func (l *Lease) getNamePrefix() string {
 func (l *Lease) createFile() error {
 	l.token = getBootKey() + rand.Text()
 	file, err := l.root.OpenFile(l.getNamePrefix()+l.token, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+	if l.private = readPrivateAttributes(file); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
 		return nil
 	} else if err != nil {
 		return err
@@ -151,10 +152,11 @@ func (l *Lease) removeFile() {
 	}
 }
 
+// listOtherLeases includes one that has vanished since the listing, because that may have been renamed for its revocation.
 func (l *Lease) listOtherLeases() (names []string) {
 	prefix := l.getNamePrefix()
 	for _, name := range l.root.listNames(".") {
-		if strings.HasPrefix(name, prefix) && name != prefix+l.token {
+		if strings.HasPrefix(name, prefix) && name != prefix+l.token && !l.isForeignFile(name) {
 			names = append(names, name)
 		}
 	}
@@ -199,7 +201,7 @@ func (l *Lease) revokeLease(name string) error {
 	if err := l.root.Rename(name, name+revokedSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	directories, err := l.root.readFile(name+revokedSuffix, maxListingBytes)
+	directories, err := l.readOwnFile(name + revokedSuffix)
 	if err != nil {
 		return ignoreAbsence(err)
 	}

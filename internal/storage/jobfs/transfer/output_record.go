@@ -2,11 +2,14 @@ package transfer
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +18,7 @@ import (
 )
 
 const (
-	// A record is an extended attribute of the output directory or, if it cannot be that, a file in it.
+	// A record is an extended attribute of the output directory or, if it cannot be that or other users could set it, a file in it.
 	recordAttributePrefix = "user.gang.displaced."
 	recordFilePrefix      = dirformat.RecordPrefix
 	// recordHeader precedes a jobfspb.OutputRecord. Earlier releases stored only paths, each followed by a NUL.
@@ -36,6 +39,8 @@ type outputRecord struct {
 	appends           map[string]*jobfspb.OutputRecord_Mark
 	publishedLogs     map[string]*jobfspb.Entry
 	followedMoveCount int
+	// fileNames are the files that the record was read from or saved to.
+	fileNames []string
 	// saved is the encoding of what the directory has.
 	saved []byte
 }
@@ -59,24 +64,49 @@ func (l *Lease) loadRecord() (*outputRecord, error) {
 		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{}, appliedRemovals: map[uint64]bool{},
 		appends: map[string]*jobfspb.OutputRecord_Mark{}, publishedLogs: map[string]*jobfspb.Entry{},
 	}
-	contents, err := l.root.readFile(recordFilePrefix+l.jobKey, maxListingBytes)
-	attribute, _ := l.root.getAttribute(".", recordAttributePrefix+l.jobKey, maxAttributeBytes)
-	if err = errors.Join(ignoreAbsence(err), r.mergeEncoding(contents), r.mergeEncoding(attribute)); err != nil {
-		return nil, fmt.Errorf("read %s, the record of the job's earlier output: %w", recordFilePrefix+l.jobKey, err)
+	fileName := recordFilePrefix + l.jobKey
+	names := slices.DeleteFunc(l.root.listNames("."), func(name string) bool { return !strings.HasPrefix(name, fileName+"-") })
+	for _, name := range append(names, fileName) {
+		contents, err := l.readOwnFile(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		saved, decodingErr := decodeRecord(contents)
+		if err := errors.Join(err, decodingErr); err != nil {
+			return nil, fmt.Errorf("read %s, the record of the job's earlier output: %w", name, err)
+		}
+		// Another user may have given this name to the record of another job.
+		if saved.JobKey == "" || saved.JobKey == l.jobKey {
+			r.mergeSaved(saved)
+			r.fileNames = append(r.fileNames, name)
+		}
 	}
+	attribute, _ := l.root.getAttribute(".", recordAttributePrefix+l.jobKey, maxAttributeBytes)
+	saved, err := decodeRecord(attribute)
+	if !l.hasPrivateAttributes() {
+		l.restrictSharedRecord(saved)
+	} else if err != nil {
+		return nil, fmt.Errorf("read the attribute %s, the record of the job's earlier output: %w", recordAttributePrefix+l.jobKey, err)
+	}
+	r.mergeSaved(saved)
 	r.saved, err = r.encode()
 	return r, err
 }
 
-func (r *outputRecord) mergeEncoding(encoded []byte) error {
+// decodeRecord returns an empty record with an error.
+func decodeRecord(encoded []byte) (*jobfspb.OutputRecord, error) {
 	saved := &jobfspb.OutputRecord{}
 	if message, hasHeader := bytes.CutPrefix(encoded, []byte(recordHeader)); !hasHeader {
 		for name := range bytes.FieldsFuncSeq(encoded, func(character rune) bool { return character == 0 }) {
 			saved.DisplacedInputs = append(saved.DisplacedInputs, &jobfspb.Entry{Path: name})
 		}
 	} else if err := proto.Unmarshal(message, saved); err != nil {
-		return err
+		return &jobfspb.OutputRecord{}, err
 	}
+	return saved, nil
+}
+
+func (r *outputRecord) mergeSaved(saved *jobfspb.OutputRecord) {
 	r.followedMoveCount = max(r.followedMoveCount, int(saved.FollowedMoveCount))
 	for _, input := range saved.DisplacedInputs {
 		r.addDisplacedInput(input)
@@ -112,7 +142,6 @@ func (r *outputRecord) mergeEncoding(encoded []byte) error {
 			r.addUpdate(update)
 		}
 	}
-	return nil
 }
 
 func (r *outputRecord) addDisplacedInput(input *jobfspb.Entry) {
@@ -165,19 +194,42 @@ func (l *Lease) saveRecord(record *outputRecord) error {
 		return err
 	}
 	// A copy that cannot be removed is merged into the next record, which only enlarges a transfer.
-	switch attributeName, fileName := recordAttributePrefix+l.jobKey, recordFilePrefix+l.jobKey; {
+	attributeName, fileName := recordAttributePrefix+l.jobKey, ""
+	switch {
 	case len(encoded) == len(recordHeader):
-		_, _ = l.root.removeAttribute(".", attributeName), l.root.Remove(fileName)
-	case l.root.setAttribute(".", attributeName, encoded) == nil:
-		_ = l.root.Remove(fileName)
+		_ = l.root.removeAttribute(".", attributeName)
+	case l.hasPrivateAttributes() && l.root.setAttribute(".", attributeName, encoded) == nil:
 	default:
-		if err := l.replaceFile(fileName, encoded); err != nil {
+		if fileName, err = l.saveRecordFile(record, encoded); err != nil {
 			return err
 		}
 		_ = l.root.removeAttribute(".", attributeName)
 	}
+	record.fileNames = slices.DeleteFunc(record.fileNames, func(name string) bool { return name != fileName && l.root.Remove(name) == nil })
 	record.saved = encoded
 	return l.runLongCall(func() error { return l.root.syncDirectory(".") })
+}
+
+func (l *Lease) deleteRecord(record *outputRecord) error {
+	return l.saveRecord(&outputRecord{fileNames: record.fileNames, saved: record.saved})
+}
+
+// saveRecordFile uses a random name if another user has taken the usual one.
+func (l *Lease) saveRecordFile(record *outputRecord, encoded []byte) (name string, err error) {
+	if name = recordFilePrefix + l.jobKey; len(record.fileNames) > 0 {
+		name = record.fileNames[0]
+	}
+	if l.isForeignFile(name) {
+		name = recordFilePrefix + l.jobKey + "-" + rand.Text()
+	}
+	// Concatenated messages are merged when they are read.
+	if encoded, err = (proto.MarshalOptions{}).MarshalAppend(slices.Clip(encoded), &jobfspb.OutputRecord{JobKey: l.jobKey}); err == nil {
+		err = l.replaceFile(name, encoded)
+	}
+	if err == nil && !slices.Contains(record.fileNames, name) {
+		record.fileNames = append(record.fileNames, name)
+	}
+	return name, err
 }
 
 func (l *Lease) replaceFile(name string, contents []byte) error {
