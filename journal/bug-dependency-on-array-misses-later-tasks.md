@@ -6,6 +6,6 @@ Cause: `sbatch` creates the tasks one by one, and the first ones started at once
 
 Fix: the first task carries the number of tasks, and the leader starts none before all are submitted. An array whose `sbatch` is silent for 5 minutes is canceled, unless an unfinished job is submitting it. One transaction for all tasks was rejected: each has an input to upload, and 1,000 records exceed etcd's limits.
 
-Test: `test/regression/workflows/dependency-on-array-misses-later-tasks`, and `TestNoTaskStartsBeforeItsArrayIsComplete`.
+Test: `TestNoTaskStartsBeforeItsArrayIsComplete`.
 
 Cost: the first task starts when `sbatch` returns, not during it.

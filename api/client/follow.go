@@ -26,7 +26,7 @@ func (c *Client) FollowJob(ctx context.Context, idOrName string, onChange func(*
 		if idOrName = job.GetSpec().GetSlurm().GetNextRunId(); err != nil || idOrName == "" {
 			return job, err
 		}
-		if _, err := c.followDelivery(ctx, job); err != nil && status.Code(err) != codes.NotFound {
+		if _, err := c.FollowDelivery(ctx, job); err != nil && status.Code(err) != codes.NotFound {
 			return nil, err
 		}
 	}
@@ -43,14 +43,15 @@ func (c *Client) RequestDelivery(ctx context.Context, job *gangpb.Job) error {
 
 // WaitForDelivery returns the job once no host is about to write its output, and confirms an output that one wrote.
 func (c *Client) WaitForDelivery(ctx context.Context, job *gangpb.Job) (*gangpb.Job, error) {
-	job, err := c.followDelivery(ctx, job)
+	job, err := c.FollowDelivery(ctx, job)
 	if err == nil && job.IsDelivered() && !job.GetHasUnfetchedOutput() {
 		c.confirmOutput(ctx, job, &gangpb.ConfirmOutputRequest{})
 	}
 	return job, err
 }
 
-func (c *Client) followDelivery(ctx context.Context, job *gangpb.Job) (*gangpb.Job, error) {
+// FollowDelivery is WaitForDelivery without the confirmation.
+func (c *Client) FollowDelivery(ctx context.Context, job *gangpb.Job) (*gangpb.Job, error) {
 	if !job.IsDeliveryExpected() {
 		return job, nil
 	}

@@ -119,7 +119,7 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 	}
 	absolute, _ := filepath.Abs(download.directory)
 	request := &gangpb.ConfirmOutputRequest{IsPartial: download.summary.IsPartial, IsInOutputDirectory: absolute == job.GetSpec().GetOutputDirectory()}
-	if job.AwaitsFetch() && !request.IsPartial || job.GetOutputDelivery().GetIsStalled() {
+	if job.IsOutputUnwritten() && !request.IsPartial || job.GetOutputDelivery().GetIsStalled() {
 		c.confirmOutput(ctx, job, request)
 	}
 	return nil

@@ -52,7 +52,7 @@ func (c *Client) findRelatedOutputs(ctx context.Context, job *gangpb.Job, awaite
 func (c *Client) waitForSuccessorDeliveries(ctx context.Context, job *gangpb.Job) error {
 	related, err := c.findRelatedOutputs(ctx, job, nil)
 	for _, successor := range related.GetSuccessors() {
-		if _, err := c.followDelivery(ctx, successor); err != nil && status.Code(err) != codes.NotFound {
+		if _, err := c.FollowDelivery(ctx, successor); err != nil && status.Code(err) != codes.NotFound {
 			return err
 		}
 	}

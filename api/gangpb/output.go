@@ -9,6 +9,9 @@ func (j *Job) AwaitsFetch() bool {
 		j.GetCheckpoint().GetId() > j.GetFetchedCheckpointId() && j.GetOutputDelivery().GetState() != DeliveryState_DELIVERY_STATE_WRITTEN
 }
 
+// IsOutputUnwritten reports whether the job has output that its output directory lacks, even if it was fetched to another.
+func (j *Job) IsOutputUnwritten() bool { return j.AwaitsFetch() || j.GetIsFetchedElsewhere() }
+
 // OutputState says where the files of an ended job are.
 type OutputState string
 

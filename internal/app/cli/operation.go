@@ -41,6 +41,11 @@ func (a *application) newOperationCommand(o operation) *cobra.Command {
 					return err
 				}
 			}
+			if argumentName != "HOST" {
+				if arguments, err = expandArrays(ctx, cluster, arguments); err != nil {
+					return err
+				}
+			}
 			return a.runOperation(ctx, name, arguments, o.start(ctx, cluster, arguments))
 		}),
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -33,6 +34,10 @@ func (a *application) newWaitCommand() *cobra.Command {
 func (a *application) waitForJobs(ctx context.Context, cluster *client.Client, idsOrNames []string) error {
 	var jobs []*gangpb.Job
 	var highest exitCode
+	idsOrNames, err := expandArrays(ctx, cluster, idsOrNames)
+	if err != nil {
+		return err
+	}
 	for _, idOrName := range idsOrNames {
 		switch job, err := cluster.GetJob(ctx, &gangpb.JobRequest{Job: idOrName}); {
 		case err == nil:
@@ -46,14 +51,55 @@ func (a *application) waitForJobs(ctx context.Context, cluster *client.Client, i
 	}
 	a.outputs.addAwaitedJobs(jobs)
 	defer a.startPublishing(ctx, cluster, jobs...)()
-	for _, job := range jobs {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	getResults := followResults(ctx, cluster, jobs)
+	for index, job := range jobs {
 		ended, err := cluster.FollowJob(ctx, job.GetId(), a.newStateReporter())
-		if err != nil {
+		switch {
+		case err == nil:
+			highest = max(highest, a.finishJob(ctx, cluster, ended))
+		case status.Code(err) != codes.NotFound:
 			return err
+		default:
+			result, _ := getResults[index]() // The job may have been removed before its result was read.
+			highest = max(highest, a.reportRemovedJob(result, err))
 		}
-		highest = max(highest, a.finishJob(ctx, cluster, ended))
 	}
 	return highest
+}
+
+// followResults reads the result of each job but the first as soon as it exists, because a job can expire while an earlier one still runs.
+func followResults(ctx context.Context, cluster *client.Client, jobs []*gangpb.Job) (getResults []func() (*gangpb.Job, error)) {
+	for index, job := range jobs {
+		getResult := sync.OnceValues(func() (*gangpb.Job, error) {
+			if job.GetState().IsFinal() && job.GetSpec().GetSlurm().GetNextRunId() == "" {
+				return cluster.FollowDelivery(ctx, job)
+			}
+			ended, err := cluster.FollowJob(ctx, job.GetId(), nil)
+			if err != nil {
+				return nil, err
+			}
+			return cluster.FollowDelivery(ctx, ended)
+		})
+		if getResults = append(getResults, getResult); index > 0 {
+			go getResult() //nolint:errcheck // A later call returns the error.
+		}
+	}
+	return getResults
+}
+
+// reportRemovedJob returns the exit code for a job that no longer exists. result is its last known state, or nil.
+func (a *application) reportRemovedJob(result *gangpb.Job, notFound error) exitCode {
+	if result == nil || result.GetHasUnfetchedOutput() {
+		a.printMessage("%s", formatError(notFound))
+		return exitError
+	}
+	a.printWarnings(result.GetOutputDelivery().GetWarnings())
+	if code := a.reportResult(result); code != 0 || !a.outputs.hasConflict {
+		return code
+	}
+	return exitError
 }
 
 func (a *application) newFetchCommand() *cobra.Command {

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -64,7 +65,7 @@ func newJobCluster(dial func(context.Context) (net.Conn, error)) *jobCluster {
 type refusingConn struct{ grpc.ClientConnInterface }
 
 func (refusingConn) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
-	return errors.New("this is not supported inside a job, which can only submit, list and cancel jobs")
+	return errors.New("this is not supported inside a job, which can only submit, list, signal and cancel jobs")
 }
 
 func (c *jobCluster) call(ctx context.Context, call *gangpb.JobCall) (result *gangpb.JobCallResult, err error) {
@@ -127,13 +128,20 @@ func (c *jobCluster) ListJobSummaries(ctx context.Context, request *gangpb.ListJ
 }
 
 func (c *jobCluster) CancelJob(ctx context.Context, request *gangpb.JobRequest, _ ...grpc.CallOption) (*gangpb.Job, error) {
-	_, err := c.callAfterCommit(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Cancel{Cancel: request.GetJob()}})
+	_, err := c.callAfterCommit(ctx, &gangpb.JobCall{RequestId: c.requestID, Kind: &gangpb.JobCall_Cancel{Cancel: request.GetJob()}})
 	return &gangpb.Job{}, err
 }
 
 func (c *jobCluster) KillJob(ctx context.Context, request *gangpb.JobRequest, _ ...grpc.CallOption) (*gangpb.Job, error) {
-	_, err := c.callAfterCommit(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Kill{Kill: request.GetJob()}})
+	_, err := c.callAfterCommit(ctx, &gangpb.JobCall{RequestId: c.requestID, Kind: &gangpb.JobCall_Kill{Kill: request.GetJob()}})
 	return &gangpb.Job{}, err
+}
+
+// SignalJob replaces the request's ID, which may have been chosen after the commit.
+func (c *jobCluster) SignalJob(ctx context.Context, request *gangpb.SignalJobRequest, _ ...grpc.CallOption) (*emptypb.Empty, error) {
+	signal := &gangpb.JobCallSignal{Job: request.GetJob(), Number: request.GetSignal(), Target: request.GetTarget()}
+	_, err := c.callAfterCommit(ctx, &gangpb.JobCall{RequestId: c.requestID, Kind: &gangpb.JobCall_Signal{Signal: signal}})
+	return &emptypb.Empty{}, err
 }
 
 func (c *jobCluster) RequeueJob(ctx context.Context, jobID string) error {

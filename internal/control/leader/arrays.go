@@ -2,7 +2,8 @@ package leader
 
 import (
 	"fmt"
-	"strings"
+	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -36,6 +37,31 @@ func (s *jobSet) listArrayTasks(key arrayKey) (tasks []*job) {
 		}
 	}
 	return tasks
+}
+
+// expandArray returns the newest runs of all tasks if reference selects j by the number of its array, and otherwise j.
+func (s *jobSet) expandArray(j *job, reference string) []*job {
+	if key := j.getArrayKey(); key.jobNumber != 0 && reference == strconv.FormatUint(key.jobNumber, 10) && reference != j.GetSpec().GetName() {
+		return slices.DeleteFunc(s.listArrayTasks(key), func(task *job) bool { return !s.isCurrentRun(task) })
+	}
+	return []*job{j}
+}
+
+// findArrayEnds returns the task of each array that has ended last, or nil for an array that has not ended.
+func (s *jobSet) findArrayEnds() map[arrayKey]*job {
+	ends := map[arrayKey]*job{}
+	for _, j := range s.jobs {
+		if j.getArrayTask() == nil {
+			continue
+		}
+		switch last, isKnown := ends[j.getArrayKey()]; {
+		case !j.GetState().IsFinal() || j.IsDeliveryPending():
+			ends[j.getArrayKey()] = nil
+		case !isKnown || last != nil && compareEndTimes(last, j) <= 0:
+			ends[j.getArrayKey()] = j
+		}
+	}
+	return ends
 }
 
 // checkArrayMembership refuses a job of owner that would join another user's array, or one that was given up.
@@ -85,8 +111,7 @@ func (c *Core) completeArrays() {
 
 // isSubmitterUnfinished reports whether a job has submitted j and may still run. Its sbatch continues after any outage or suspension.
 func (s *jobSet) isSubmitterUnfinished(j *job) bool {
-	parentID, _, _ := strings.Cut(j.record.GetRequestId(), "/")
-	parent := s.jobsByID[parentID]
+	parent := s.findSubmitter(j)
 	return parent != nil && !parent.GetState().IsFinal()
 }
 

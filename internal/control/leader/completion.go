@@ -18,7 +18,7 @@ func (j *job) hasRunEnded() bool {
 
 // awaitsClient reports whether the job has an output that is not written, and that no host was asked to write.
 func (j *job) awaitsClient() bool {
-	return j.GetOutputDelivery() == nil && j.GetSpec().GetOutputDirectory() != "" && j.AwaitsFetch()
+	return j.GetOutputDelivery() == nil && j.GetSpec().GetOutputDirectory() != "" && j.IsOutputUnwritten()
 }
 
 // explainAwaitedClient returns "" unless awaitsClient holds.

@@ -29,7 +29,7 @@ func (h *harness) completeOnlyDelivery() {
 
 func (h *harness) confirmNewestOutput(job *gangpb.Job) {
 	h.t.Helper()
-	h.check(h.core.ConfirmOutput(admin, &gangpb.ConfirmOutputRequest{Job: job.GetId(), CheckpointId: h.getJob(job.GetId()).GetCheckpoint().GetId()}))
+	h.check(h.core.ConfirmOutput(admin, &gangpb.ConfirmOutputRequest{Job: job.GetId(), CheckpointId: h.getJob(job.GetId()).GetCheckpoint().GetId(), IsInOutputDirectory: true}))
 	h.flush()
 }
 

@@ -72,6 +72,9 @@ func (s *jobSet) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) 
 		if err != nil {
 			return status.Errorf(status.Code(err), "cannot run after %s: %s", requested.GetJob(), status.Convert(err).Message())
 		}
+		if !isEnsemble {
+			jobs = s.expandArray(jobs[0], requested.GetJob())
+		}
 		for _, j := range jobs {
 			if requested.GetCondition() != conditionStarted {
 				j = s.findNewestRun(j)
@@ -253,7 +256,7 @@ func (r *chainRunner) advanceChains() {
 func (r *chainRunner) prepareInput(j *job) string {
 	request := &gangpb.OverlayInputRequest{Generation: overlayGeneration}
 	var overlays []*gangpb.Dependency
-	for _, dependency := range j.GetSpec().GetAfter() {
+	for _, dependency := range r.bypassCanceledDependencies(j.GetSpec().GetAfter(), map[*job]bool{}) {
 		earlier := r.jobsByID[dependency.GetJob()]
 		if !r.meetsCondition(earlier, dependency) {
 			return joinClauses("; ", "waiting for "+earlier.formatReference(), earlier.explainAwaitedClient())
@@ -261,7 +264,7 @@ func (r *chainRunner) prepareInput(j *job) string {
 		if !dependency.GetIsOrderOnly() && j.hasLiveBase() && r.expectsOutputSoon(earlier) {
 			return "waiting until the output of " + earlier.formatReference() + " is written"
 		}
-		if dependency.GetIsOrderOnly() || earlier.GetState() != stateSucceeded && earlier.GetCheckpoint().GetId() == 0 {
+		if dependency.GetIsOrderOnly() || earlier.GetState() != stateSucceeded && earlier.GetCheckpoint().GetId() == 0 && !earlier.hasInheritedInput() {
 			continue
 		}
 		if r.core.isDirectoryLost(earlier) {
@@ -298,14 +301,42 @@ func (r *chainRunner) prepareInput(j *job) string {
 	}
 	request.Job = r.core.buildTaskView(j)
 	request.Job.Spec.After = overlays
+	hasUnwrittenChanges := map[*job]bool{}
 	for _, dependency := range overlays {
 		view := r.core.buildTaskView(r.jobsByID[dependency.GetJob()])
 		view.Spec = &gangpb.JobSpec{WorkingDirectory: view.GetSpec().GetWorkingDirectory(), OutputDirectory: getRealOutputDirectory(view.GetSpec())}
-		view.HasUnfetchedOutput = r.jobsByID[dependency.GetJob()].AwaitsFetch()
+		view.HasUnfetchedOutput = r.hasUnwrittenChanges(r.jobsByID[dependency.GetJob()], hasUnwrittenChanges)
 		request.Dependencies = append(request.Dependencies, view)
 	}
 	r.tasks.startTask(&j.task, target, request, func(result CallResult) { r.completeOverlay(j, target, result) })
 	return preparing
+}
+
+// hasInheritedInput reports whether the job's checkpoint is an input that has the changes of the jobs that it runs after.
+func (j *job) hasInheritedInput() bool {
+	return j.GetCheckpoint().GetGeneration().Compare(overlayGeneration) == 0
+}
+
+// bypassCanceledDependencies adds, for each job that ended before it had inherited any output, a dependency on the end of each job that it runs after.
+func (s *jobSet) bypassCanceledDependencies(dependencies []*gangpb.Dependency, isBypassed map[*job]bool) (all []*gangpb.Dependency) {
+	for _, dependency := range dependencies {
+		earlier := s.jobsByID[dependency.GetJob()]
+		if earlier == nil {
+			continue
+		}
+		if all = append(all, dependency); dependency.GetIsOrderOnly() || !earlier.GetAwaitsDependencies() || !earlier.GetState().IsFinal() || isBypassed[earlier] {
+			continue
+		}
+		isBypassed[earlier] = true
+		var inherited []*gangpb.Dependency
+		for _, indirect := range earlier.GetSpec().GetAfter() {
+			if !indirect.GetIsOrderOnly() {
+				inherited = append(inherited, &gangpb.Dependency{Job: indirect.GetJob(), Condition: conditionEnded, Subdirectory: indirect.GetSubdirectory()})
+			}
+		}
+		all = append(all, s.bypassCanceledDependencies(inherited, isBypassed)...)
+	}
+	return all
 }
 
 // expectsOutputSoon reports whether a host or a client is about to write the output of earlier. A successor with a live base waits for that,

@@ -30,10 +30,11 @@ func (j *job) retainPreFailureCheckpoint(next *gangpb.Checkpoint) {
 }
 
 // resumesBeforeFailure reports whether a job that has ended with cause may have done so because of a failure that its later checkpoints include.
+// A job that has changed the queue since has tolerated that failure.
 func (j *job) resumesBeforeFailure(cause *gangpb.Cause) bool {
 	kept := j.GetPreOomCheckpoint()
 	followsTaskFailure := max(j.GetCheckpoint().GetTaskFailureCount(), j.GetRetainedCheckpoint().GetTaskFailureCount()) > kept.GetTaskFailureCount()
-	return (cause.GetKind() == gangpb.CauseMemoryLimit || cause.GetKind() == gangpb.CauseRankFailed && followsTaskFailure) && isRestorable(kept)
+	return (cause.GetKind() == gangpb.CauseMemoryLimit || cause.GetKind() == gangpb.CauseRankFailed && followsTaskFailure) && isRestorable(kept) && !j.hasCalledSince(kept)
 }
 
 // checkResumptionBeforeFailure accepts a request without is_before_failure.

@@ -3,6 +3,7 @@ package leader
 import (
 	"path"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,6 +13,9 @@ import (
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/base/pki"
 )
+
+// maxCancelRequestCount calls that have canceled one job are remembered.
+const maxCancelRequestCount = 32
 
 // CallForJob implements gangpb.ControlServer.CallForJob for the agent on host caller.
 func (c *Core) CallForJob(caller string, request *gangpb.CallForJobRequest) (*gangpb.JobCallResult, error) {
@@ -28,19 +32,86 @@ func (c *Core) CallForJob(caller string, request *gangpb.CallForJobRequest) (*ga
 	}
 	// Even an administrator's job has only the rights of a user.
 	user, result := pki.Identity{Role: pki.RoleUser, Name: owner.GetName(), UID: owner.GetUid(), GID: owner.GetGid()}, &gangpb.JobCallResult{OwnerName: owner.GetName()}
+	if call, generation := request.GetCall(), parent.GetCheckpoint().GetGeneration(); call.GetList() == nil && !call.GetSubmit().GetDryRun() &&
+		parent.record.GetCallGeneration().Compare(generation) < 0 {
+		parent.record.CallGeneration = generation
+		c.saveJob(parent)
+	}
 	switch call := request.GetCall().GetKind().(type) {
 	case *gangpb.JobCall_List:
 		result.Summaries = c.ListJobSummaries(call.List)
 	case *gangpb.JobCall_Submit:
 		result.Job, err = c.createChildJob(caller, user, parent, call.Submit)
 	case *gangpb.JobCall_Cancel:
-		err = c.CancelJob(user, call.Cancel)
+		err = c.cancelJobOnce(user, call.Cancel, request.GetCall().GetRequestId(), false)
 	case *gangpb.JobCall_Kill:
-		err = c.KillJob(user, call.Kill)
+		err = c.cancelJobOnce(user, call.Kill, request.GetCall().GetRequestId(), true)
+	case *gangpb.JobCall_Signal:
+		err = c.signalJobOnce(user, call.Signal, request.GetCall().GetRequestId())
 	default:
 		err = status.Errorf(codes.InvalidArgument, "the call of job %s has the unknown kind %T", parent.GetId(), call)
 	}
 	return result, err
+}
+
+// cancelJobOnce keeps the request's ID with the canceled job, so that a replay leaves it alone after it was resumed.
+func (c *Core) cancelJobOnce(user pki.Identity, id, requestID string, isForced bool) error {
+	j, err := c.findOwnJob(user, id)
+	switch {
+	case status.Code(err) == codes.NotFound:
+		return nil // The caller has listed the job, so it has ended since.
+	case err != nil || slices.Contains(j.record.GetCancelRequestIds(), requestID):
+		return err
+	case len(requestID) > maxRequestIDLength:
+		return status.Errorf(codes.InvalidArgument, "request_id has %d bytes, above the limit of %d", len(requestID), maxRequestIDLength)
+	case requestID != "":
+		ids := append(j.record.GetCancelRequestIds(), requestID)
+		j.record.CancelRequestIds = ids[max(len(ids)-maxCancelRequestCount, 0):]
+	}
+	saved := j.saved
+	if err = c.cancelJob(user, j.GetId(), isForced); j.saved == saved {
+		c.saveJob(j)
+	}
+	return err
+}
+
+func (c *Core) signalJobOnce(user pki.Identity, signal *gangpb.JobCallSignal, requestID string) error {
+	isRecorded, err := c.SignalJob(user, &gangpb.SignalJobRequest{Job: signal.GetJob(), Signal: signal.GetNumber(), Target: signal.GetTarget(), RequestId: requestID})
+	if err == nil && !isRecorded {
+		return status.Errorf(codes.Unavailable, "job %s does not run yet", signal.GetJob())
+	}
+	return err
+}
+
+// findSubmitter returns the job that has submitted j, or nil.
+func (s *jobSet) findSubmitter(j *job) *job {
+	id, _, _ := strings.Cut(j.record.GetRequestId(), "/")
+	if parent := s.jobsByID[id]; parent != nil && parent.GetOwner().GetName() == j.GetOwner().GetName() {
+		return parent
+	}
+	return nil
+}
+
+// findReplayingSubmitter returns the submitter of the ended job j, if that can return to a checkpoint from before the end.
+// It would then repeat the submission and ask for the result, so the record of j must stay.
+func (s *jobSet) findReplayingSubmitter(j *job) *job {
+	parent := s.findSubmitter(j)
+	if parent == nil || parent.GetState().IsFinal() && !parent.isResumable() {
+		return nil
+	}
+	oldest := parent.getResumePoint()
+	if kept := parent.GetPreOomCheckpoint(); kept != nil && !parent.hasCalledSince(kept) {
+		oldest = kept
+	}
+	if oldest.GetCutTime().AsTime().After(j.GetEndTime().AsTime()) {
+		return nil
+	}
+	return parent
+}
+
+// hasCalledSince reports whether a replay from checkpoint would repeat a call of the job with another request ID.
+func (j *job) hasCalledSince(checkpoint *gangpb.Checkpoint) bool {
+	return checkpoint.GetGeneration().Compare(j.record.GetCallGeneration()) < 0
 }
 
 // createChildJob lets the host uploader save the input of the job, unless an earlier call has.

@@ -5,13 +5,34 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
-// restoreNumberGap is skipped by a restore, because the jobs that were created after the backup have used further numbers.
-const restoreNumberGap = 1_000_000
+const (
+	// restoreNumberGap is skipped by a restore, because the jobs that were created after the backup have used further numbers.
+	restoreNumberGap = 1_000_000
+	// A restore skips one more for each minSubmissionPeriod of the backup's age. So a second restore of it also skips those that were used since the first.
+	minSubmissionPeriod = 10 * time.Millisecond
+)
+
+func countSkippedNumbers(backupAge time.Duration) uint64 {
+	return restoreNumberGap + uint64(max(backupAge, 0)/minSubmissionPeriod)
+}
+
+// releaseNumber takes the number of j, which a host has returned, from an earlier run of the same job.
+func (c *Core) releaseNumber(j *job) {
+	earlier := c.jobsByNumber[j.GetNumber()]
+	if earlier != nil && earlier.GetOwner().GetName() == j.GetOwner().GetName() && earlier.GetSpec().GetSlurm() != nil &&
+		earlier.GetSpec().GetSlurm().GetRestartCount() < j.GetSpec().GetSlurm().GetRestartCount() {
+		delete(c.jobsByNumber, earlier.GetNumber())
+		c.assignNumber(earlier)
+		c.publishJob(earlier, c.staleHosts)
+		c.record(&statepb.Change{Job: earlier.saved})
+	}
+}
 
 // assignNumber gives the job the next number. The caller stores the job, after the change that this records.
 func (c *Core) assignNumber(j *job) {

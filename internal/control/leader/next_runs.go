@@ -115,7 +115,8 @@ func (c *Core) replaceRun(previous, next *job) {
 			c.saveJob(j)
 		}
 	}
-	previous.Number, next.Number = next.GetNumber(), previous.GetNumber()
+	// After a restore, next may have the job's number already. That is the lower one.
+	previous.Number, next.Number = max(next.GetNumber(), previous.GetNumber()), min(next.GetNumber(), previous.GetNumber())
 	c.jobsByNumber[previous.GetNumber()], c.jobsByNumber[next.GetNumber()] = previous, next
 	c.saveJob(next)
 	previous.Spec.Slurm.NextRunId = next.GetId()

@@ -93,6 +93,17 @@ func (s *jobSet) hasPendingAncestor(j *job, results map[*job]bool) bool {
 	return results[j]
 }
 
+// hasUnwrittenChanges reports whether the output of j, or of a job whose output it has inherited, is not at its true paths. results caches the answers.
+func (s *jobSet) hasUnwrittenChanges(j *job, results map[*job]bool) bool {
+	if _, isKnown := results[j]; !isKnown {
+		results[j] = j.IsOutputUnwritten() || slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
+			earlier := s.jobsByID[dependency.GetJob()]
+			return earlier != nil && !dependency.GetIsOrderOnly() && s.hasUnwrittenChanges(earlier, results)
+		})
+	}
+	return results[j]
+}
+
 // findDescendants returns the IDs of the jobs that run after j, directly or not.
 func (s *jobSet) findDescendants(j *job) map[string]bool {
 	isDescendant := map[string]bool{j.GetId(): true}
@@ -121,7 +132,7 @@ func (s *jobSet) findUnconfirmedOutputTime(spec *gangpb.JobSpec) *timestamppb.Ti
 func (s *jobSet) listUnwrittenAncestors(j *job) []*gangpb.Job {
 	isAncestor := s.findAncestors(j.GetSpec())
 	return buildOutputViews(s.listOverlappingOutputs(j.GetSpec(), listChainPaths, func(other *job) bool {
-		return isAncestor[other.GetId()] && other.GetHasUnfetchedOutput() && !other.IsDelivered()
+		return isAncestor[other.GetId()] && (other.GetHasUnfetchedOutput() || other.GetIsFetchedElsewhere()) && !other.IsDelivered()
 	}))
 }
 
@@ -143,7 +154,7 @@ func (c *Core) ListRelatedOutputs(caller pki.Identity, request *gangpb.ListRelat
 			isEarlier = false
 		case isDescendant[id] && other.GetState() == stateSucceeded:
 			successors = append(successors, other)
-		case isEarlier && !other.IsDelivered() && (isAwaited[id] || isAncestor[id] && other.GetHasUnfetchedOutput() || other.GetOutputDelivery().GetIsStalled()):
+		case isEarlier && !other.IsDelivered() && (isAwaited[id] || isAncestor[id] && (other.GetHasUnfetchedOutput() || other.GetIsFetchedElsewhere()) || other.GetOutputDelivery().GetIsStalled()):
 			earlier = append(earlier, other)
 		}
 	}

@@ -30,7 +30,12 @@ func (c *Core) ExportRecords() *statepb.Snapshot {
 		snapshot.Hosts = append(snapshot.Hosts, proto.CloneOf(c.hostsByName[name].record))
 	}
 	for _, j := range c.jobs {
-		snapshot.Jobs = append(snapshot.Jobs, j.saved)
+		record := j.saved
+		if isActive(record.GetJob()) {
+			record = copyShallow(record)
+			record.Usage = c.computeUsage(j, getStoredAccount(record.GetJob()))
+		}
+		snapshot.Jobs = append(snapshot.Jobs, record)
 	}
 	return snapshot
 }
@@ -75,7 +80,7 @@ func BuildRestoreChanges(backup *statepb.Backup, now time.Time) []*statepb.Chang
 	for _, event := range events.events {
 		changes = append(changes, &statepb.Change{Events: []*gangpb.Event{event}})
 	}
-	return append(changes, &statepb.Change{ClusterId: records.GetClusterId(), IsRestorePending: new(true), LastJobNumber: records.GetLastJobNumber() + restoreNumberGap})
+	return append(changes, &statepb.Change{ClusterId: records.GetClusterId(), IsRestorePending: new(true), LastJobNumber: records.GetLastJobNumber() + countSkippedNumbers(now.Sub(backup.GetTime().AsTime()))})
 }
 
 func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {

@@ -32,6 +32,7 @@ func (c *Core) ReportRecord(caller string, reported *statepb.JobRecord) {
 	c.dropUnknownHolders(record.GetJob())
 	if j == nil {
 		j = c.addJob(record)
+		c.releaseNumber(j)
 		c.indexNumber(j)
 	} else {
 		c.releaseJob(j, triggerRestore, "")

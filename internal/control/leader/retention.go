@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -40,9 +41,13 @@ func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputR
 		c.tasks.resetTask(&j.task)
 		j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN}
 	}
-	if isResultUnconfirmed(j.Job) || j.AwaitsFetch() {
+	isElsewhere := j.IsOutputUnwritten() && !request.GetIsInOutputDirectory() && j.GetSpec().GetOutputDirectory() != ""
+	if isElsewhere && j.IsDeliveryPending() {
+		return nil // The delivery decides whether the output is written.
+	}
+	if isResultUnconfirmed(j.Job) || j.IsOutputUnwritten() {
 		if !request.GetIsPartial() {
-			j.FetchedCheckpointId = request.GetCheckpointId()
+			j.FetchedCheckpointId, j.IsFetchedElsewhere = request.GetCheckpointId(), isElsewhere
 		}
 		if j.GetOutputDelivery().GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN {
 			j.OutputDelivery.IsConfirmed = true
@@ -71,6 +76,9 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 	}
 	if dependent := c.findDependent(j); dependent != nil {
 		return status.Errorf(codes.FailedPrecondition, "cannot remove job %s: %s runs after it and needs its output", j.GetId(), dependent.formatReference())
+	}
+	if parent := c.findReplayingSubmitter(j); parent != nil {
+		return status.Errorf(codes.FailedPrecondition, "cannot remove job %s: %s would submit it again after a restart; wait for that job's next checkpoint, or remove it first", j.GetId(), parent.formatReference())
 	}
 	c.removeJob(j)
 	return nil
@@ -132,28 +140,42 @@ func (j *job) mayExpire() bool {
 // been finished for an hour of this term to expire by age, so that a clock that is briefly wrong
 // deletes no output.
 func (c *Core) expireJobs(include func(*job) bool) {
+	// The tasks of an array expire together, as if they had ended with the last. A part of them would pass for the whole.
+	arrayEnds := c.findArrayEnds()
+	findLast := func(j *job) *job {
+		if j.getArrayTask() == nil {
+			return j
+		}
+		return arrayEnds[j.getArrayKey()]
+	}
 	var finished []*job
 	for _, j := range c.jobs {
-		if j.mayExpire() && !isSharedInput(j.Job) && include(j) {
+		if j.mayExpire() && !isSharedInput(j.Job) && include(j) && findLast(j) != nil {
 			finished = append(finished, j)
 		}
 	}
-	slices.SortStableFunc(finished, compareEndTimes)
+	slices.SortStableFunc(finished, func(a, b *job) int {
+		return cmp.Or(compareEndTimes(findLast(a), findLast(b)), cmp.Compare(findLast(a).record.GetSequence(), findLast(b).record.GetSequence()))
+	})
 	newerCounts := map[string]int{}
 	for _, j := range finished {
 		if j.hasSavedWork() {
 			newerCounts[j.GetOwner().GetName()]++
 		}
 	}
+	groupEnd := 0
 	for index, j := range finished {
-		newerCount := len(finished) - index - 1
+		for groupEnd = max(groupEnd, index+1); groupEnd < len(finished) && findLast(finished[groupEnd]) == findLast(j); {
+			groupEnd++
+		}
+		newerCount := len(finished) - groupEnd
 		if owner := j.GetOwner().GetName(); j.hasSavedWork() {
 			// Only other saved work of the same user displaces it.
 			newerCounts[owner]--
 			newerCount = newerCounts[owner]
 		}
-		isOld := c.now.Sub(j.GetEndTime().AsTime()) > FinishedJobRetention && c.uptime-j.waitingSince > time.Hour
-		if (isOld || newerCount >= MaxFinishedJobs && !j.isIrreplaceable()) && c.findDependent(j) == nil {
+		isOld := c.now.Sub(findLast(j).GetEndTime().AsTime()) > FinishedJobRetention && c.uptime-j.waitingSince > time.Hour
+		if (isOld || newerCount >= MaxFinishedJobs && !j.isIrreplaceable()) && c.findReplayingSubmitter(j) == nil && c.findDependent(j) == nil {
 			c.expireJob(j)
 		}
 	}

@@ -41,7 +41,7 @@ func validateRoots(spec *gangpb.JobSpec) error {
 func (c *Core) listDependencyPaths(spec *gangpb.JobSpec) (roots, outputDirectories []string) {
 	isRoot, isOutputDirectory := map[string]bool{}, map[string]bool{}
 	for _, dependency := range spec.GetAfter() {
-		if earlier := c.jobsByID[dependency.GetJob()]; !dependency.GetIsOrderOnly() && (earlier.GetState() != stateSucceeded || earlier.GetHasUnfetchedOutput()) {
+		if earlier := c.jobsByID[dependency.GetJob()]; !dependency.GetIsOrderOnly() && (earlier.GetState() != stateSucceeded || c.hasUnwrittenChanges(earlier, map[*job]bool{})) {
 			for _, root := range earlier.GetSpec().GetRoots() {
 				isRoot[root.GetPath()] = true
 			}

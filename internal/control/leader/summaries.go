@@ -80,7 +80,7 @@ func (j *job) explainUnwrittenOutput() string {
 	if index := slices.IndexFunc(delivery.GetWarnings(), dirformat.IsConflict); index >= 0 {
 		return "its output has a " + delivery.GetWarnings()[index]
 	}
-	if delivery == nil || j.IsDeliveryPending() || !j.GetHasUnfetchedOutput() {
+	if delivery == nil || j.IsDeliveryPending() || !j.GetHasUnfetchedOutput() && !j.GetIsFetchedElsewhere() {
 		return ""
 	}
 	return joinClauses(": ", "its output is not written", joinClauses("; ", append([]string{delivery.GetReason()}, delivery.GetWarnings()...)...))

@@ -1,0 +1,89 @@
+package leader_test
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/leader"
+)
+
+// displaceFinishedJobs ends as many jobs of another user as the leader keeps.
+func (h *harness) displaceFinishedJobs() {
+	for range leader.MaxFinishedJobs {
+		response, err := h.core.CreateJob(dutyUser, &gangpb.CreateJobRequest{Spec: newSpec(1)})
+		h.check(err)
+		h.check(h.core.CancelJob(dutyUser, response.GetJob().GetId()))
+	}
+	h.advance(time.Second)
+}
+
+func (h *harness) countSummaries(job *gangpb.Job) int {
+	return len(h.core.ListJobSummaries(&gangpb.ListJobSummariesRequest{Numbers: []uint64{job.GetNumber()}}))
+}
+
+func TestChildStaysWhileItsSubmitterCanReplayTheCall(t *testing.T) {
+	h := newHarness(t, 3)
+	parent := h.run(newSlurmSpec())
+	child, err := h.callForJob(parent, newSubmitCall(newSlurmSpec()))
+	h.check(err)
+	h.check(h.core.CancelJob(admin, child.GetId()))
+	h.advance(time.Second)
+	h.expectRefusal(h.core.RemoveJob(admin, child.GetId()), codes.FailedPrecondition, "submit it again")
+	h.displaceFinishedJobs()
+	if repeated, err := h.callForJob(parent, newSubmitCall(newSlurmSpec())); err != nil || repeated.GetId() != child.GetId() {
+		t.Fatalf("the repeated call returned job %s and error %v, expected job %s", repeated.GetId(), err, child.GetId())
+	}
+	request, err := h.buildCommit(h.getJob(parent.GetId()))
+	h.check(err)
+	request.Checkpoint.CutTime = timestamppb.New(h.now)
+	h.check(h.core.CommitCheckpoint(parent.GetCoordinator(), request))
+	if h.advance(time.Second); h.countSummaries(child) != 0 {
+		t.Error("the child has not expired after a later checkpoint of its submitter")
+	}
+}
+
+func TestReplayedCancellationLeavesAResumedJobAlone(t *testing.T) {
+	h, spec := newHarness(t, 3), newSlurmSpec()
+	spec.BeginTime = timestamppb.New(h.now.Add(time.Hour))
+	parent, target := h.run(newSlurmSpec()), h.submit(spec)
+	cancel := func(requestID string) {
+		_, err := h.callForJob(parent, &gangpb.JobCall{RequestId: requestID, Kind: &gangpb.JobCall_Cancel{Cancel: target.GetId()}})
+		h.check(err)
+	}
+	cancel("first")
+	h.check(h.core.ResumeJob(admin, target.GetId()))
+	h.flush()
+	h.failOver()
+	h.advance(time.Second)
+	cancel("first")
+	h.expectJob(target, "queued", 0, "")
+	cancel("second")
+	h.expectJob(target, "canceled", 0, "")
+}
+
+func TestTasksOfAnArrayExpireTogether(t *testing.T) {
+	h := newHarness(t, 3)
+	createTask := func(task *gangpb.ArrayTask) *gangpb.Job {
+		response, err := h.core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: newTaskSpec(newSpec(1), task)})
+		h.check(err)
+		return response.GetJob()
+	}
+	first := createTask(&gangpb.ArrayTask{})
+	second := createTask(&gangpb.ArrayTask{JobNumber: first.GetNumber(), Index: 1})
+	h.check(h.core.CancelJob(admin, second.GetId()))
+	h.advance(time.Second)
+	if h.displaceFinishedJobs(); h.countSummaries(first) != 2 {
+		t.Fatal("a task of an unfinished array has expired")
+	}
+	h.check(h.core.CancelJob(admin, first.GetId()))
+	if h.advance(time.Second); h.countSummaries(first) != 2 {
+		t.Fatal("a task has expired at the end of its array")
+	}
+	if h.displaceFinishedJobs(); h.countSummaries(first) != 0 {
+		t.Error("the array has not expired")
+	}
+}
