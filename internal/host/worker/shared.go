@@ -155,7 +155,9 @@ func (j *job) loadUploadedStdin(ctx context.Context, log *joblog.Log, descriptio
 // takeSnapshots captures the shared state. All ranks are frozen or have exited.
 func (s *sharedState) takeSnapshots() error {
 	files, err := s.files.Snapshot()
-	if err != nil {
+	if jobfs.IsPermanent(err) {
+		return stepfailure.New(workerpb.Fatal, err)
+	} else if err != nil {
 		return err
 	}
 	s.directoryImages.snapshot = files

@@ -259,8 +259,13 @@ func TestChangesUnderBothNamesOfADirectoryFailTheJob(t *testing.T) {
 		if !errors.Is(err, ErrBaseChanged) || !strings.Contains(err.Error(), base+"/active") {
 			t.Errorf("error %v after %s, expected ErrBaseChanged with the path", err, hostScript)
 		}
-		j.Stop()
+		_, err = j.server.Snapshot()
+		ExpectEqual(t, "the refusal of a cut while the rank runs", errors.Is(err, ErrBaseChanged), true)
+		mount.PrepareKill()
 		_ = command.Wait()
+		j.Checkpoint(mount)
+		j.WriteLiveOutput(false)
+		RunOnHost(base, "test -e active/first")
 	}
 }
 

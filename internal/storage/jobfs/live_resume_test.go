@@ -276,3 +276,26 @@ func TestResumedJobReplacesItsOutputInADirectoryThatTheHostHasRenamed(t *testing
 	j.runAndWriteOutput(t, `test "$(ls . done | xargs)" = ".: done done: notes status"; echo new >done/result`, true)
 	ExpectTree(t, base, map[string]string{"done": "directory 755", "done/status": `644 "started\n"`, "done/result": `644 "new\n"`, "done/notes": `644 "user\n"`})
 }
+
+func TestResumeIgnoresAnotherUsersOriginalInAStickyDirectory(t *testing.T) {
+	base := CreateFiles(t.TempDir(), map[string]string{"run/state": "0"})
+	j := StartLiveJob(t, base)
+	input := j.Image
+	j.runAndWriteOutput(t, "echo 1 >run/state", false)
+	RunOnHost(base, "chmod 1777 .; mv run/.gang-displaced-original-* .; chown 4712 .gang-displaced-original-*")
+	_, err := NewServer(t.Context(), ServerConfig{
+		Image: input, ScratchDirectory: j.directory, Base: newTestBaseReader(), ReadLaterOutput: func(read func(sparse.Reader) error) error { return read(j.Image) },
+	})
+	ExpectEqual(t, "the refusal of the resume", errors.Is(err, ErrBaseChanged), true)
+}
+
+func TestOverwrittenAppendsAreNotAppendedToAnotherJobs(t *testing.T) {
+	base := t.TempDir()
+	j := StartLiveJob(t, base)
+	mount := j.Mount(0, 0)
+	mount.RunScript(t, "echo header >>table; printf H | dd of=table conv=notrunc status=none")
+	j.Checkpoint(mount)
+	RunOnHost(base, "echo other >table")
+	ExpectEqual(t, "the number of conflicts", len(j.WriteLiveOutput(true).Warnings), 1)
+	ExpectEqual(t, "the files", listFileContents(t, base), "table:Header table.replaced:other")
+}

@@ -23,7 +23,7 @@ var (
 )
 
 // ServerConfig configures a Server. The callbacks are optional and run on their own goroutine.
-// After any error but ErrMappingConflict, the server serves nothing and takes no snapshot.
+// After any error but ErrMappingConflict and ErrBaseChanged, the server serves nothing and takes no snapshot.
 type ServerConfig struct {
 	// Image is the result of ImportInput or of a snapshot.
 	Image sparse.Reader
@@ -66,7 +66,7 @@ type Server struct {
 	// failure is the reason why the server has stopped, or nil.
 	failure  error
 	snapshot *Snapshot
-	// conflict is the first ErrMappingConflict. No snapshot is taken while there are conflictingCalls.
+	// conflict is the first ErrMappingConflict or ErrBaseChanged. No snapshot is taken while there are conflictingCalls.
 	conflict         error
 	conflictingCalls []*call
 	splitPipes       map[*Inode]*splitPipe
@@ -74,7 +74,9 @@ type Server struct {
 	publication publicationState
 
 	lockedInodes map[*Inode]struct{}
-	lockCount    int
+	// baseLocks has those in live bases.
+	baseLocks map[*Inode]struct{}
+	lockCount int
 	// inheritedOpens lists, by rank, the inodes that are kept for the rank's next mount.
 	inheritedOpens map[uint32][]*Inode
 	replacedInodes []replacedInode
@@ -107,6 +109,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 		config:             config,
 		tree:               loaded,
 		sessions:           map[*session]struct{}{},
+		baseLocks:          map[*Inode]struct{}{},
 		lockedInodes:       map[*Inode]struct{}{},
 		openBaseFiles:      map[*Inode]struct{}{},
 		openBaseIdentities: map[baseIdentity]*Inode{},
@@ -155,6 +158,26 @@ func (s *Server) fail(err error) {
 	s.failLocked(err)
 }
 
+// rejectCall fails the job. c stays unanswered until its rank is killed, so that the rank does not run on and no cut
+// completes. It then gets killResult. The server keeps serving, so that the job's files and logs can be saved.
+func (s *Server) rejectCall(c *call, conflict, killResult error) error {
+	if c.mount.isBeingKilled {
+		return killResult
+	}
+	if s.conflict == nil {
+		s.conflict = fmt.Errorf("job directory: %w", conflict)
+		s.config.Logger.Warn("job directory rejected a call", "error", conflict)
+		if s.config.OnFatal != nil {
+			go s.config.OnFatal(s.conflict)
+		}
+	}
+	s.conflictingCalls = append(s.conflictingCalls, c)
+	return errDeferred
+}
+
+// IsPermanent reports whether err, a result of Server.Snapshot, would also be that of every later one.
+func IsPermanent(err error) bool { return errors.Is(err, blockmap.ErrTooManyChunks) }
+
 func (s *Server) closeSessionsLocked() {
 	for session := range s.sessions {
 		session.cancel()
@@ -170,7 +193,7 @@ func (s *Server) failLocked(err error) {
 	s.failure = fmt.Errorf("job directory: %w", err)
 	s.config.Logger.Warn("job directory server stopped", "error", err)
 	callback := s.config.OnFatal
-	if !errors.Is(err, blockmap.ErrTooManyChunks) && !errors.Is(err, ErrBaseChanged) {
+	if !IsPermanent(err) {
 		callback = s.config.OnFailure
 	}
 	if errors.Is(err, wire.ErrDisconnected) {

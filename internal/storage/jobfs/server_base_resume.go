@@ -2,6 +2,7 @@ package jobfs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -258,7 +259,7 @@ func (s *Server) openOriginal(ctx context.Context, truePath string, originalName
 	for directory := truePath; errors.Is(err, unix.ENOENT) && directory != "/"; {
 		directory = path.Dir(directory)
 		for index := 0; errors.Is(err, unix.ENOENT) && index < len(originalNames); index++ {
-			original, err = s.config.Base.Open(ctx, path.Join(directory, originalNames[index]))
+			original, err = s.openTrustedOriginal(ctx, directory, originalNames[index])
 		}
 	}
 	if currentErr == nil {
@@ -274,4 +275,18 @@ func (s *Server) openOriginal(ctx context.Context, truePath string, originalName
 		err = nil
 	}
 	return original, err
+}
+
+// openTrustedOriginal returns ENOENT for another user's file in a sticky directory. Anyone can create that.
+func (s *Server) openTrustedOriginal(ctx context.Context, directory, name string) (livebase.File, error) {
+	original, err := s.config.Base.Open(ctx, path.Join(directory, name))
+	if err != nil || original.Status.IsOwned {
+		return original, err
+	}
+	statuses, err := s.config.Base.Stat(ctx, directory)
+	if err == nil && statuses[0] != nil && statuses[0].Mode&unix.S_ISVTX == 0 {
+		return original, nil
+	}
+	original.Close()
+	return livebase.File{}, cmp.Or(err, error(unix.ENOENT))
 }

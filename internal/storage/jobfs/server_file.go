@@ -98,7 +98,7 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 	if write.IsWriteback {
 		var err error
 		if parts, err = checkWriteback(c, offset, parts[0].End); errors.Is(err, ErrMappingConflict) {
-			return s.rejectWriteback(c, err)
+			return s.rejectCall(c, err, nil)
 		} else if err != nil {
 			return err
 		}
@@ -153,7 +153,7 @@ func (s *Server) unlockAppends(mount *attachment, node *Inode) {
 func (s *Server) markContentsChanged(c *call, node *Inode, start, end, previousSize uint64, now int64) {
 	node.Version++
 	node.markModified(now)
-	node.endAppends(start, false)
+	node.endAppends(start < previousSize)
 	s.recordContentChange(c, node, start, previousSize)
 	invalidateChangedMappings(c, node, start, end)
 }
@@ -168,7 +168,7 @@ func (s *Server) resizeFile(c *call, node *Inode, size uint64) error {
 	if size == 0 {
 		s.truncateBaseFile(node)
 	}
-	node.endAppends(size, true)
+	node.endAppends(true)
 	previousSize := node.size
 	s.setFileSize(node, size)
 	s.markContentsChanged(c, node, min(size, previousSize), max(size, previousSize), previousSize, time.Now().UnixNano())

@@ -122,6 +122,7 @@ func (s *Server) storeLocks(node *Inode, locks []heldLock) {
 	if len(locks) == 0 {
 		delete(s.lockedInodes, node)
 	}
+	s.updateBaseLocks(node)
 	s.resumeCalls(&sharing.lockWaiters)
 }
 
@@ -135,11 +136,15 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 	requested, sharing := newRequestedLock(c.mount, request), c.node.getSharing()
 	conflict, hasConflict := findConflict(sharing.locks, requested)
 	if !hasConflict {
+		c.isFirstLock = c.isFirstLock || len(sharing.locks) == 0 && requested.kind != jobfspb.Lock_TYPE_UNLOCKED
 		locks := applyLock(sharing.locks, requested)
 		if len(locks) > len(sharing.locks) && s.lockCount >= maxLockCount {
 			return wire.GuestError(unix.ENOLCK)
 		}
-		s.storeLocks(c.node, locks)
+		// The lock is held while the call is deferred, so that a cancellation need not find it.
+		if s.storeLocks(c.node, locks); c.isFirstLock {
+			return s.recordLockedDescriptors(c)
+		}
 		return nil
 	}
 	if requested.isFlock {

@@ -161,20 +161,3 @@ func checkWriteback(c *call, start, end uint64) (extentmap.Map, error) {
 	// The kernel does not learn at once that another rank has shortened the file.
 	return overwritten.ListGaps(wire.ClipRead(start, end-start, node.size)), nil
 }
-
-// rejectWriteback fails the job. c stays unanswered until its rank is killed, so that the rank does not run
-// on and no cut completes. The server keeps serving, so that the job's files and logs can then be saved.
-func (s *Server) rejectWriteback(c *call, conflict error) error {
-	if c.mount.isBeingKilled {
-		return nil
-	}
-	if s.conflict == nil {
-		s.conflict = fmt.Errorf("job directory: %w", conflict)
-		s.config.Logger.Warn("job directory rejected a writeback", "error", conflict)
-		if s.config.OnFatal != nil {
-			go s.config.OnFatal(s.conflict)
-		}
-	}
-	s.conflictingCalls = append(s.conflictingCalls, c)
-	return errDeferred
-}

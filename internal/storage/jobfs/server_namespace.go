@@ -78,6 +78,7 @@ func (s *Server) lookUpName(c *call, name []byte) error {
 	}
 	if entry == nil {
 		err = wire.GuestError(unix.ENOENT)
+		s.recordLockedAbsence(c.node, string(name))
 	} else if err := s.describeInode(c, entry.Child); err != nil {
 		return err
 	}
@@ -216,6 +217,7 @@ func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
 	if err := prepareChange(c, c.node, node, s.getNamespaceOf(node)); err != nil {
 		return err
 	}
+	s.tree.forgetLockedAbsence(entry)
 	s.tree.beginEntryChange(c.node, entry.Name)
 	s.recordRemoval(entry)
 	s.tree.removeLink(entry, time.Now().UnixNano())
@@ -244,6 +246,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	if err := s.checkRename(c, rename, moved, newParent, replaced); err != nil || moved == replaced {
 		return err
 	}
+	s.tree.forgetLockedAbsence(source)
 	baseDirectories, err := s.copyRenamedFromBase(c, rename, moved, replaced)
 	if err != nil {
 		return err

@@ -129,6 +129,9 @@ func (s *Server) openInode(c *call, node *Inode, open *jobfspb.Open) error {
 	if sharing.opens[c.mount].handleCount++; open.IsWritable {
 		s.recordWritableOpen(c.mount, node)
 	}
+	if open.RequiredAccess&unix.R_OK != 0 && !open.Truncate {
+		s.recordLockedRead(node)
+	}
 	return nil
 }
 

@@ -47,6 +47,8 @@ type call struct {
 	hasProbed bool
 	// hasCollectedChanges is set once the call has asked writable mappings for their changes, and hasOtherWriter if there were any.
 	hasCollectedChanges, hasOtherWriter bool
+	// isFirstLock is set once the call has locked a file that had no lock.
+	isFirstLock bool
 	// commandCount is the number of mount commands that the call waits for.
 	commandCount int
 	// isApplied is set once the call has its result. It is not executed again.
@@ -217,7 +219,13 @@ func (s *Server) dispatchCall(c *call) error {
 		go s.serveUsage(c)
 		return errDeferred
 	default:
-		return s.dispatchWithLostDirectories(c)
+		err := s.dispatchWithLostDirectories(c)
+		if !errors.Is(err, ErrBaseChanged) {
+			return err
+		} else if c.base.pendingCount > 0 {
+			return errDeferred // A call is executed again once, so it waits for one kind of event at a time.
+		}
+		return s.rejectCall(c, err, wire.GuestError(unix.EIO))
 	}
 	return nil
 }

@@ -102,6 +102,8 @@ type Tree struct {
 	directoryMoves []*jobfspb.DirectoryMove
 	// hasBaseLocks is jobfspb.Tree.HasBaseLocks.
 	hasBaseLocks bool
+	// lockedReads has the immutable entries of jobfspb.Tree.LockedReads by path.
+	lockedReads map[string]*jobfspb.Entry
 	// baseHardLinks is indexed by jobfspb.LiveState.HardLinkKey.
 	baseHardLinks map[uint64]*Inode
 	// nestedBases has the inodes that had a base when the server started, and whose directory had none.

@@ -244,6 +244,7 @@ func (t *Tree) importLink(entry *Link, version *jobfspb.Entry) {
 	if !dirformat.IsRegular(input.Mode) {
 		input.Size = 0
 	}
+	input.HasChangedUnderLock = t.hasChangedUnderLock(input)
 	t.addBaseInput(input)
 	entry.isBase, entry.IsInput, entry.Child.record = false, true, nil
 	// A restored directory that the base lacks has no identity.
@@ -281,6 +282,7 @@ func (t *Tree) beginEntryChange(directory *Inode, name string) {
 		}
 		entry.Child.endSharedUse()
 	}
+	t.forgetLockedRead(directory, name)
 }
 
 // beginAppends precedes a write with O_APPEND. It matters only if that is the first change of a file from a live base.
@@ -290,9 +292,9 @@ func (n *Inode) beginAppends() {
 	}
 }
 
-// endAppends follows a change of the contents from start on.
-func (n *Inode) endAppends(start uint64, isResize bool) {
-	if n.live != nil && n.live.AppendOffset != nil && (isResize || start < *n.live.AppendOffset) {
+// endAppends follows a change of the contents. isRewrite means any other than an append.
+func (n *Inode) endAppends(isRewrite bool) {
+	if isRewrite && n.hasOnlyAppends() {
 		n.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = nil })
 	}
 }

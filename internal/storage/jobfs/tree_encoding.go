@@ -19,6 +19,7 @@ func (t *Tree) Encode() *jobfspb.Tree {
 	saved := &jobfspb.Tree{LastInode: t.lastInode, BaseInputs: slices.Clip(t.baseInputs), HasBaseLocks: t.hasBaseLocks, Inodes: make([]*jobfspb.Inode, 0, len(t.Inodes))}
 	saved.LastSequence, saved.AllPathsSequence, saved.UndoneChanges = t.lastSequence, t.allPathsSequence, t.undoneChanges
 	saved.InputMountPoint, saved.DirectoryMoves = t.inputMountPoint, t.directoryMoves
+	saved.LockedReads = t.encodeLockedReads()
 	for _, node := range t.Inodes {
 		// Opening or closing an unlinked inode, or a file of a live base, changes its record without resetting it.
 		if node.record == nil || node.isUnlinked() || node.Base.isOpen() {
@@ -62,6 +63,9 @@ func decodeTree(saved *jobfspb.Tree) (*Tree, error) {
 	t.hasBaseLocks = saved.HasBaseLocks
 	t.inputMountPoint, t.directoryMoves = saved.InputMountPoint, saved.DirectoryMoves
 	t.setUndoneChanges(saved.UndoneChanges)
+	for _, version := range saved.LockedReads {
+		t.addLockedRead(version)
+	}
 	for _, input := range saved.BaseInputs {
 		t.addBaseInput(input)
 	}

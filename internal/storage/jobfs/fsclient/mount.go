@@ -204,7 +204,7 @@ func (m *Mount) synchronize(ctx context.Context, request *jobfspb.Request) (*job
 	return m.connection.call(ctx, request)
 }
 
-// PrepareKill ends the requests that block because of ErrMappingConflict, which would keep the guest from exiting.
+// PrepareKill ends the requests that block because of ErrMappingConflict or ErrBaseChanged, which would keep the guest from exiting.
 func (m *Mount) PrepareKill() {
 	m.connection.send(&jobfspb.Request{Mount: m.id, Operation: &jobfspb.Request_PrepareKill{PrepareKill: true}}, nil, nil)
 }

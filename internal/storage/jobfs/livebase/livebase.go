@@ -45,6 +45,8 @@ type Status struct {
 	// BirthTime tells the file from an earlier one with its Inode. On NFS it is a hash of the file handle. It is 0 if the file system has none.
 	BirthTime, AccessTime, ModificationTime, ChangeTime int64
 	SymlinkTarget                                       []byte
+	// IsOwned means that the file belongs to the job's owner.
+	IsOwned bool
 }
 
 // Reader takes clean, absolute paths, and follows no symbolic link. Its methods return when their context ends,
@@ -268,6 +270,7 @@ func (r *Reader) describeFile(descriptor int) (*Status, error) {
 	status := &Status{
 		Mode: uint32(found.Mode), GroupID: found.Gid, LinkCount: found.Nlink, Inode: found.Ino, Size: min(found.Size, dirformat.MaxFileSize),
 		AccessTime: encodeTime(found.Atime), ModificationTime: encodeTime(found.Mtime), ChangeTime: encodeTime(found.Ctime),
+		IsOwned: found.Uid == r.fileOwnerID,
 	}
 	switch fileSystemType, err := r.getFileSystemType(descriptor, &found); {
 	case err != nil || kernelFileSystems[fileSystemType]:
@@ -289,7 +292,7 @@ func (r *Reader) describeFile(descriptor int) (*Status, error) {
 		}
 		status.SymlinkTarget = append([]byte(nil), buffer[:length]...)
 	case unix.S_IFREG, unix.S_IFDIR:
-		status.Mode |= findRestrictions(descriptor, status.Mode, found.Uid == r.fileOwnerID)
+		status.Mode |= findRestrictions(descriptor, status.Mode, status.IsOwned)
 	case unix.S_IFIFO:
 	default:
 		return nil, nil

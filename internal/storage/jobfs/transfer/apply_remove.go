@@ -159,7 +159,7 @@ func (a *applier) applyRemoval(candidate removal) error {
 		return nil
 	case candidate.input == nil && (!a.readOrigin(localPath, info).isOutput() || a.keepNewerOutput(localPath, info)):
 		return nil
-	case candidate.input != nil && !a.isUnchangedInput(candidate.input, localPath, info):
+	case candidate.input != nil && (candidate.input.HasChangedUnderLock || !a.isUnchangedInput(candidate.input, localPath, info)):
 		if !a.readOrigin(localPath, info).isOutput() && !info.IsDir() {
 			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it differs from the job's input", localPath))
 		}

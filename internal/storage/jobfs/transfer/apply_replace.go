@@ -180,7 +180,7 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 func (a *applier) isOwnVersion(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) bool {
 	input := entry.ReplacedInput
 	return !existing.IsDir() && (a.readOrigin(localPath, existing).isOutput() ||
-		input != nil && !a.keepsInputs && !a.isProtectedInput(input) && !a.isProtectedOutput(input, localPath, existing) && a.isUnchangedInput(input, localPath, existing))
+		input != nil && !input.HasChangedUnderLock && !a.keepsInputs && !a.isProtectedInput(input) && !a.isProtectedOutput(input, localPath, existing) && a.isUnchangedInput(input, localPath, existing))
 }
 
 // hasSameContents reports whether existing equals entry, which is at temporaryPath.
