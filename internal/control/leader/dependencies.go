@@ -89,7 +89,8 @@ func (s *jobSet) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) 
 			break
 		}
 	}
-	if spec.GetSlurm().GetIsSingleton() {
+	// Later singletons wait for a next run, so only the startGate orders that.
+	if spec.GetSlurm().GetIsSingleton() && spec.GetSlurm().GetPreviousRunId() == "" {
 		resolved = append(resolved, s.listSingletonDependencies(caller, spec)...)
 	}
 	if len(resolved) > MaxDependencyCount {

@@ -63,7 +63,7 @@ func checkRepeatable(j *job) error {
 func buildNextRunSpec(previous *job) *gangpb.JobSpec {
 	spec := proto.CloneOf(previous.GetSpec())
 	slurm := spec.GetSlurm()
-	slurm.PreviousRunId, slurm.RestartCount, slurm.IsSingleton, slurm.IsHeld = previous.GetId(), slurm.GetRestartCount()+1, false, false
+	slurm.PreviousRunId, slurm.RestartCount, slurm.IsHeld = previous.GetId(), slurm.GetRestartCount()+1, false
 	spec.After = []*gangpb.Dependency{{Job: previous.GetId(), Condition: conditionEnded, IsOrderOnly: true}}
 	spec.Environment = slices.DeleteFunc(spec.Environment, func(entry string) bool { return strings.HasPrefix(entry, restartCountVariable+"=") })
 	spec.Environment = append(spec.Environment, fmt.Sprintf("%s=%d", restartCountVariable, slurm.GetRestartCount()))

@@ -11,20 +11,62 @@ import (
 // maxSlurmTextLength bounds each text of a gangpb.SlurmJob, which every listing includes.
 const maxSlurmTextLength = 1024
 
-// startGate defers queued jobs for their begin times and for their arrays, during one pass over the queue.
+// startGate defers queued jobs for their begin times and for their groups, during one pass over the queue.
 type startGate struct {
 	*termClock
-	// memberCounts has, by array, the members that have started and not ended, or have passed the gate.
-	memberCounts map[arrayKey]uint32
+	// memberCounts has, by group, the members that have started and not ended, or have passed the gate.
+	memberCounts map[groupKey]uint32
+	// resumedCounts has the members that have started and are queued again. They pass before those that have never started.
+	resumedCounts map[groupKey]uint32
 	// isIncomplete has the arrays whose tasks are still being submitted.
 	isIncomplete map[arrayKey]bool
 }
 
+// groupKey names jobs of which only some may run at once: an array, or one owner's jobs with the name of a singleton.
+type groupKey struct {
+	arrayKey
+	name string
+}
+
+// groupLimit applies to the start of a job.
+type groupLimit struct {
+	key   groupKey
+	count uint32
+	cause gangpb.WaitCause
+}
+
+func (j *job) listGroups() [2]groupKey {
+	return [2]groupKey{{arrayKey: j.getArrayKey()}, {arrayKey: arrayKey{owner: j.GetOwner().GetName()}, name: j.GetSpec().GetName()}}
+}
+
+func (j *job) listGroupLimits() (limits []groupLimit) {
+	if count := j.getArrayTask().GetMaxRunningCount(); count > 0 {
+		limits = append(limits, groupLimit{j.listGroups()[0], count, gangpb.WaitCause_WAIT_CAUSE_ARRAY_LIMIT})
+	}
+	if j.GetSpec().GetSlurm().GetIsSingleton() {
+		limits = append(limits, groupLimit{j.listGroups()[1], 1, gangpb.WaitCause_WAIT_CAUSE_DEPENDENCY})
+	}
+	return limits
+}
+
+func (l groupLimit) describe() string {
+	if l.key.jobNumber == 0 {
+		return "it is a singleton, and another job with its name has not ended"
+	}
+	return fmt.Sprintf("array %d runs at most %d jobs at once", l.key.jobNumber, l.count)
+}
+
 func (c *Core) newStartGate() startGate {
-	gate := startGate{termClock: &c.termClock, memberCounts: map[arrayKey]uint32{}, isIncomplete: map[arrayKey]bool{}}
+	gate := startGate{termClock: &c.termClock, memberCounts: map[groupKey]uint32{}, resumedCounts: map[groupKey]uint32{}, isIncomplete: map[arrayKey]bool{}}
 	for _, j := range c.jobs {
-		if j.getArrayTask().GetMaxRunningCount() > 0 && j.GetStartTime() != nil && !j.hasRunEnded() {
-			gate.memberCounts[j.getArrayKey()]++
+		if j.GetStartTime() != nil && !j.hasRunEnded() {
+			counts := gate.memberCounts
+			if j.GetState() == stateQueued {
+				counts = gate.resumedCounts
+			}
+			for _, key := range j.listGroups() {
+				counts[key]++
+			}
 		}
 		if j.getArrayTask().GetAwaitedTaskCount() > 0 {
 			gate.isIncomplete[j.getArrayKey()] = true
@@ -33,23 +75,27 @@ func (c *Core) newStartGate() startGate {
 	return gate
 }
 
-// checkJob returns why a queued job that has never started must wait, or WAIT_CAUSE_NONE and "".
+// checkJob returns why a queued job must wait, or WAIT_CAUSE_NONE and "".
 func (g startGate) checkJob(j *job) (gangpb.WaitCause, string) {
-	if j.GetState() != stateQueued || j.GetStartTime() != nil {
+	if j.GetState() != stateQueued {
 		return gangpb.WaitCause_WAIT_CAUSE_NONE, ""
 	}
-	if begin := j.GetSpec().GetBeginTime(); begin != nil && !g.hasReachedTime(begin) {
+	hasStarted, limits := j.GetStartTime() != nil, j.listGroupLimits()
+	if begin := j.GetSpec().GetBeginTime(); begin != nil && !hasStarted && !g.hasReachedTime(begin) {
 		return gangpb.WaitCause_WAIT_CAUSE_BEGIN_TIME, "waiting for its begin time, " + begin.AsTime().Format(time.RFC3339)
 	}
-	key := j.getArrayKey()
-	if g.isIncomplete[key] {
+	if key := j.getArrayKey(); g.isIncomplete[key] {
 		return gangpb.WaitCause_WAIT_CAUSE_DEPENDENCY, fmt.Sprintf("waiting until all tasks of array %d are submitted", key.jobNumber)
 	}
-	if limit := j.getArrayTask().GetMaxRunningCount(); limit > 0 {
-		if g.memberCounts[key] >= limit {
-			return gangpb.WaitCause_WAIT_CAUSE_ARRAY_LIMIT, fmt.Sprintf("array %d runs at most %d jobs at once", key.jobNumber, limit)
+	for _, limit := range limits {
+		if count := g.memberCounts[limit.key]; count >= limit.count || !hasStarted && count+g.resumedCounts[limit.key] >= limit.count {
+			return limit.cause, limit.describe()
 		}
-		g.memberCounts[key]++
+	}
+	for _, limit := range limits {
+		if g.memberCounts[limit.key]++; hasStarted {
+			g.resumedCounts[limit.key]--
+		}
 	}
 	return gangpb.WaitCause_WAIT_CAUSE_NONE, ""
 }
