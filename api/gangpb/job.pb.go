@@ -2298,8 +2298,11 @@ type Checkpoint struct {
 	// An estimate of the memory in which an agent holds the entries of the job's input, or 0 if that is negligible.
 	// The leader copies it to later checkpoints.
 	InputMemoryBytes uint64 `protobuf:"varint,340,opt,name=input_memory_bytes,json=inputMemoryBytes" json:"input_memory_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set when an ended job is resumed: how much of this state had been written to the user's directories. A sequence of
+	// the maximum value stands for all of it.
+	Publication   *Publication `protobuf:"bytes,130,opt,name=publication" json:"publication,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -2449,6 +2452,13 @@ func (x *Checkpoint) GetInputMemoryBytes() uint64 {
 		return x.InputMemoryBytes
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetPublication() *Publication {
+	if x != nil {
+		return x.Publication
+	}
+	return nil
 }
 
 // SavedImage names an image and the stores that hold a synced, pinned copy of all its blocks.
@@ -3247,7 +3257,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\"\xa9\x06\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\"\xe2\x06\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -3270,7 +3280,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x12task_failure_count\x18\x98\x02 \x01(\x04R\x10taskFailureCount\x12%\n" +
 	"\x0emay_be_stalled\x18\xa7\x02 \x01(\bR\fmayBeStalled\x12(\n" +
 	"\x0fcontinues_stall\x18\xa8\x02 \x01(\bR\x0econtinuesStall\x12-\n" +
-	"\x12input_memory_bytes\x18\xd4\x02 \x01(\x04R\x10inputMemoryBytes\"\xc0\x01\n" +
+	"\x12input_memory_bytes\x18\xd4\x02 \x01(\x04R\x10inputMemoryBytes\x127\n" +
+	"\vpublication\x18\x82\x01 \x01(\v2\x14.gang.v1.PublicationR\vpublication\"\xc0\x01\n" +
 	"\n" +
 	"SavedImage\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12)\n" +
@@ -3466,24 +3477,25 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	34, // 51: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
 	31, // 52: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
 	26, // 53: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	24, // 54: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	22, // 55: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
-	31, // 56: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	31, // 57: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	31, // 58: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	26, // 59: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	38, // 60: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
-	31, // 61: gang.v1.JobProgress.stall_duration:type_name -> google.protobuf.Duration
-	34, // 62: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	29, // 63: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	30, // 64: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	35, // 65: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	17, // 66: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	9,  // 54: gang.v1.Checkpoint.publication:type_name -> gang.v1.Publication
+	24, // 55: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	22, // 56: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
+	31, // 57: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	31, // 58: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	31, // 59: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	26, // 60: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	38, // 61: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
+	31, // 62: gang.v1.JobProgress.stall_duration:type_name -> google.protobuf.Duration
+	34, // 63: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	29, // 64: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	30, // 65: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	35, // 66: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	17, // 67: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }

@@ -378,9 +378,11 @@ func (x *Whiteout) GetIsInputRenamed() bool {
 }
 
 type TimeRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         int64                  `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          int64                  `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First int64                  `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  int64                  `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	// Sorted pairs of times in the range. The times between the two of a pair are not in it.
+	Gaps          []int64 `protobuf:"fixed64,130,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,13 @@ func (x *TimeRange) GetLast() int64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *TimeRange) GetGaps() []int64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 // LiveState is what an inode has only in a job with a live base.
@@ -1327,9 +1336,11 @@ type Tree struct {
 	// In the order in which the job followed them, also in the runs that resumes have rolled back.
 	DirectoryMoves []*DirectoryMove `protobuf:"bytes,37,rep,name=directory_moves,json=directoryMoves,proto3" json:"directory_moves,omitempty"`
 	// The versions of files in live bases that the job has read under the locks that it holds, sorted by path. A mode of 0 means a missing file.
-	LockedReads   []*Entry `protobuf:"bytes,130,rep,name=locked_reads,json=lockedReads,proto3" json:"locked_reads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LockedReads []*Entry `protobuf:"bytes,130,rep,name=locked_reads,json=lockedReads,proto3" json:"locked_reads,omitempty"`
+	// The changes up to this sequence were written before the job's last resume, and no rolled-back run has changed their paths.
+	PublishedSequence uint64 `protobuf:"fixed64,131,opt,name=published_sequence,json=publishedSequence,proto3" json:"published_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
@@ -1437,6 +1448,13 @@ func (x *Tree) GetLockedReads() []*Entry {
 		return x.LockedReads
 	}
 	return nil
+}
+
+func (x *Tree) GetPublishedSequence() uint64 {
+	if x != nil {
+		return x.PublishedSequence
+	}
+	return 0
 }
 
 // DirectoryMove is the host's rename of a directory in a live base, by job paths.
@@ -2294,10 +2312,11 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\vinput_inode\x18\x8d\x01 \x01(\x04R\n" +
 	"inputInode\x12\"\n" +
 	"\foutput_inode\x18\x8e\x01 \x01(\x04R\voutputInode\x12)\n" +
-	"\x10is_input_renamed\x18\x8f\x01 \x01(\bR\x0eisInputRenamed\"5\n" +
+	"\x10is_input_renamed\x18\x8f\x01 \x01(\bR\x0eisInputRenamed\"J\n" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x10R\x04last\"\xd3\x04\n" +
+	"\x04last\x18\x02 \x01(\x10R\x04last\x12\x13\n" +
+	"\x04gaps\x18\x82\x01 \x03(\x10R\x04gaps\"\xd3\x04\n" +
 	"\tLiveState\x122\n" +
 	"\twhiteouts\x18\x01 \x03(\v2\x14.gang.jobfs.WhiteoutR\twhiteouts\x126\n" +
 	"\vsaved_times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\n" +
@@ -2385,7 +2404,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\x91\x04\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xc1\x04\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -2399,7 +2418,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x0eundone_changes\x18# \x03(\v2\x18.gang.jobfs.UndoneChangeR\rundoneChanges\x12*\n" +
 	"\x11input_mount_point\x18$ \x01(\x04R\x0finputMountPoint\x12B\n" +
 	"\x0fdirectory_moves\x18% \x03(\v2\x19.gang.jobfs.DirectoryMoveR\x0edirectoryMoves\x125\n" +
-	"\flocked_reads\x18\x82\x01 \x03(\v2\x11.gang.jobfs.EntryR\vlockedReads\"E\n" +
+	"\flocked_reads\x18\x82\x01 \x03(\v2\x11.gang.jobfs.EntryR\vlockedReads\x12.\n" +
+	"\x12published_sequence\x18\x83\x01 \x01(\x06R\x11publishedSequence\"E\n" +
 	"\rDirectoryMove\x12\x19\n" +
 	"\bold_path\x18\x01 \x01(\fR\aoldPath\x12\x19\n" +
 	"\bnew_path\x18\x02 \x01(\fR\anewPath\"\xe0\x01\n" +
