@@ -3,6 +3,7 @@ package diskspace
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
@@ -15,7 +16,7 @@ const (
 	// The reserve is one part in reserveDivisor of the disk, and at most maxReserveBytes.
 	reserveDivisor  = 10
 	maxReserveBytes = 4 << 30
-	// A writer may use the reserve until it has written one part in allowanceDivisor of it.
+	// A writer may use the reserve until it has added one part in allowanceDivisor of it.
 	allowanceDivisor = 8
 	// The store leaves one such allowance, and at most maxHeadroomBytes.
 	maxHeadroomBytes = 256 << 20
@@ -47,6 +48,7 @@ type AdmitFunc = func(byteCount int, getUnsavedBytes func() uint64) error
 // ErrReserved. directory is on the disk that the writer uses.
 func NewGuard(directory string, class Class) AdmitFunc {
 	var writtenBytes atomic.Uint64
+	var growth growthMeter
 	return func(byteCount int, getUnsavedBytes func() uint64) error {
 		total := writtenBytes.Add(uint64(byteCount))
 		var status unix.Statfs_t
@@ -54,13 +56,37 @@ func NewGuard(directory string, class Class) AdmitFunc {
 		if total%checkInterval >= uint64(byteCount) || unix.Statfs(directory, &status) != nil {
 			return nil //nolint:nilerr // See above.
 		}
-		return class.checkUsage(status.Blocks*uint64(status.Bsize), status.Bavail*uint64(status.Bsize), total, getUnsavedBytes())
+		diskBytes, freeBytes, unsavedBytes := status.Blocks*uint64(status.Bsize), status.Bavail*uint64(status.Bsize), getUnsavedBytes()
+		if class == Input {
+			return class.checkUsage(diskBytes, freeBytes, total, unsavedBytes)
+		}
+		return growth.checkUsage(class, diskBytes, freeBytes, unsavedBytes)
 	}
 }
 
+// growthMeter counts against a writer's allowance only what its data has grown by since the disk last had the space
+// that it must leave. A save takes that space until its commit, and overwritten data takes none.
+type growthMeter struct {
+	mu                        sync.Mutex
+	unsavedBytes, growthBytes uint64
+}
+
+func (m *growthMeter) checkUsage(class Class, diskBytes, freeBytes, unsavedBytes uint64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.growthBytes += unsavedBytes - min(unsavedBytes, m.unsavedBytes)
+	if m.unsavedBytes = unsavedBytes; class.hasSpace(diskBytes, freeBytes, unsavedBytes) {
+		m.growthBytes = 0
+	}
+	return class.checkUsage(diskBytes, freeBytes, m.growthBytes, unsavedBytes)
+}
+
+func (c Class) hasSpace(diskBytes, freeBytes, unsavedBytes uint64) bool {
+	return freeBytes >= c.reserveCount*computeReserve(diskBytes)+c.copyCount*unsavedBytes
+}
+
 func (c Class) checkUsage(diskBytes, freeBytes, writtenBytes, unsavedBytes uint64) error {
-	reserveBytes := computeReserve(diskBytes)
-	if writtenBytes <= reserveBytes/allowanceDivisor || freeBytes >= c.reserveCount*reserveBytes+c.copyCount*unsavedBytes {
+	if writtenBytes <= computeReserve(diskBytes)/allowanceDivisor || c.hasSpace(diskBytes, freeBytes, unsavedBytes) {
 		return nil
 	}
 	if c == Input {

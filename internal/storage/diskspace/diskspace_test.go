@@ -45,3 +45,32 @@ func TestGuardChecksOnceForEachInterval(t *testing.T) {
 		t.Errorf("the guard made %d checks, expected 3", checkCount)
 	}
 }
+
+func TestWriterContinuesWhileSavesTakeTheReserve(t *testing.T) {
+	const diskBytes = 1000 * mebibyte
+	var meter growthMeter
+	var unsavedBytes uint64
+	for range 5 {
+		// It appends 10 MiB between two saves and 10 MiB during each, and then only overwrites them.
+		for _, freeBytes := range []uint64{500 * mebibyte, 20 * mebibyte} {
+			for index := range 100 {
+				if index < 10 {
+					unsavedBytes += mebibyte
+				}
+				if err := meter.checkUsage(MPI, diskBytes, freeBytes, unsavedBytes); err != nil {
+					t.Fatalf("a write with %d free bytes failed: %v", freeBytes, err)
+				}
+			}
+		}
+	}
+}
+
+func TestWriterCannotFillTheReserveThroughItsSaves(t *testing.T) {
+	var meter growthMeter
+	const savePeriod = 4
+	for writtenMiB := uint64(0); meter.checkUsage(MPI, 1000*mebibyte, (90-writtenMiB)*mebibyte, (writtenMiB%savePeriod+1)*mebibyte) == nil; writtenMiB++ {
+		if writtenMiB > 16 {
+			t.Fatalf("the job wrote %d MiB into the reserve, expected at most 16", writtenMiB)
+		}
+	}
+}
