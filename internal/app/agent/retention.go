@@ -20,6 +20,20 @@ type inventory struct {
 	storeID              string
 	jobIDs               []string
 	usedBytes, freeBytes uint64
+	bytesByJob           map[string]uint64
+}
+
+// listChangedBytes returns gangpb.HostReport.StoredBytes for a session that has reported reportedBytes.
+func (i *inventory) listChangedBytes(reportedBytes map[string]uint64) map[string]uint64 {
+	changes := map[string]uint64{}
+	for _, bytesByJob := range []map[string]uint64{reportedBytes, i.bytesByJob} {
+		for jobID := range bytesByJob {
+			if byteCount := i.bytesByJob[jobID]; byteCount != reportedBytes[jobID] {
+				changes[jobID] = byteCount
+			}
+		}
+	}
+	return changes
 }
 
 // retentionList is the retention of one directive, with the state of its session.
@@ -64,7 +78,10 @@ func (q *retentionQueue) getInventory() *inventory {
 
 func (q *retentionQueue) refreshInventory() {
 	current := &inventory{storeID: q.store.GetID(), jobIDs: mergeJobIDs(q.store.ListJobs(), q.logs.ListJobs(), q.records.listJobs())}
-	current.usedBytes, current.freeBytes = q.store.GetUsage()
+	current.bytesByJob, current.freeBytes = q.store.MeasureJobs()
+	for _, byteCount := range current.bytesByJob {
+		current.usedBytes += byteCount
+	}
 	q.inventory.Store(current)
 }
 

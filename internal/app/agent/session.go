@@ -121,6 +121,7 @@ func (a *agent) waitUntilMember(ctx context.Context) error {
 // wait long for cgroup files, so that a busy host is not taken for a dead one.
 func (a *agent) sendReports(ctx context.Context, stream session, records *recordReports, cancel context.CancelCauseFunc) {
 	var reportedJobs []string
+	var reportedBytes map[string]uint64
 	description := proto.CloneOf(a.description)
 	var loadReading timedcall.Call[*gangpb.HostLoad]
 	load := &gangpb.HostLoad{}
@@ -135,6 +136,8 @@ func (a *agent) sendReports(ctx context.Context, stream session, records *record
 		report.Health = a.buildHealthReport()
 		report.Load.StoreUsedBytes, report.Load.StoreFreeBytes = inventory.usedBytes, inventory.freeBytes
 		report.Load.IsDiskFull, report.Load.IsDiskLow = inventory.freeBytes < minFreeDiskBytes, inventory.freeBytes < a.diskReserveBytes
+		report.Load.DiskReserveBytes = a.diskReserveBytes
+		report.StoredBytes, reportedBytes = inventory.listChangedBytes(reportedBytes), inventory.bytesByJob
 		if isFirst {
 			report.Description, description.StoreId = description, inventory.storeID
 			report.DiskRevisions = a.witness.GetRevisions()

@@ -40,6 +40,8 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 	} else if !j.GetCheckpoint().IsOutput() {
 		j.RetainedCheckpoint = j.GetCheckpoint()
 	}
+	j.measureChanges(request.GetCheckpoint())
+	c.setDiskWaitReason(j, "")
 	c.setCheckpoint(j, request.GetCheckpoint())
 	j.record.FailureCount, j.record.SuspectHosts, j.cut = 0, nil, nil
 	j.record.LinkFailureCount, j.record.BrokenLinks = 0, nil

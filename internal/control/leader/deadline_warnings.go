@@ -107,7 +107,7 @@ func (c *Core) predictQueueWaits() map[*job]time.Duration {
 		request := c.buildRequest(j)
 		hosts, err := cluster.Place(request)
 		for ; err != nil && len(running) > 0; running = running[1:] {
-			cluster.Release(running[0].Hosts, running[0].Demand)
+			cluster.ReleaseJob(running[0].Hosts, running[0].Demand, running[0].DiskCharges)
 			wait = max(wait, running[0].RemainingTime)
 			hosts, err = cluster.Place(request)
 		}

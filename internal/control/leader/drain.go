@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/control/scheduler"
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
@@ -170,7 +169,9 @@ func (c *Core) planHandover(j *job) (*gangpb.CheckpointRequest, error) {
 		return nil, fmt.Errorf("job %s goes first", c.jobs[index].GetId())
 	}
 	cluster.Release(listRankHosts(j.Job), j.getDemand())
-	_, err := cluster.Place(scheduler.Request{RankCount: len(j.GetRanks()), Demand: j.getDemand(), CPUClass: proto.String(j.record.GetCpuClass()), HostNeeds: c.getHostNeeds(j)})
+	request := c.buildRequest(j)
+	request.PreviousHosts, request.CPUClass, request.KeepSpare = listRankHosts(j.Job), proto.String(j.record.GetCpuClass()), false
+	_, err := cluster.Place(request)
 	return handover, err
 }
 
@@ -215,6 +216,8 @@ func (c *Core) explainBlockedDrain(j *job) string {
 		isDestination := func(h *host) bool { return h.isSchedulable() && !slices.Contains(holders, h.name) }
 		if source := c.findDrainingHost(holders); source != "" && !slices.ContainsFunc(c.hosts, isDestination) {
 			return fmt.Sprintf("the drain of host %s waits: no other host can take its copy of this job's data", source)
+		} else if source != "" && j.disk.lacksRepairRoom {
+			return fmt.Sprintf("the drain of host %s waits: no other host has the disk space for its copy of this job's data", source)
 		}
 	}
 	return ""

@@ -48,8 +48,7 @@ type host struct {
 	jobs  map[string]*job
 	// spare is what the standby plans of waiting jobs reserve beside used.
 	spare scheduler.Resources
-	// replicaCount is the number of second copies that the jobs' current plans send here.
-	replicaCount int
+	disk  diskAccount
 	// tasks have an outstanding call to the host.
 	tasks []*hostTask
 	// stragglers covers this term only.
@@ -80,7 +79,7 @@ func (h *host) listJobs() []*job {
 }
 
 func (c *Core) addHost(record *statepb.HostRecord) *host {
-	added := &host{name: record.GetDescription().GetName(), record: record, jobs: map[string]*job{}}
+	added := &host{name: record.GetDescription().GetName(), record: record, jobs: map[string]*job{}, disk: diskAccount{entries: map[string]diskEntry{}}}
 	added.setState(getInitialHostState(record))
 	index, _ := slices.BinarySearchFunc(c.hosts, added, func(a, b *host) int { return cmp.Compare(a.name, b.name) })
 	c.hosts = slices.Insert(c.hosts, index, added)
@@ -168,6 +167,7 @@ func (c *Core) RemoveHost(name string) error {
 
 // buildCluster returns the hosts that include selects, as the scheduler sees them.
 func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
+	c.refreshDiskCharges()
 	hosts := make([]scheduler.Host, 0, len(c.hosts))
 	for _, h := range c.hosts {
 		if !include(h) {
@@ -200,9 +200,9 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			BatchDirectoryBytes:  int64(min(description.GetBatchDirectoryBytes(), maxHostCapacity)),
 			CommodityMemoryBytes: int64(min(description.GetCommodityMemoryBytes(), maxHostCapacity)),
 			DrainDelay:           c.getDrainDelay(h),
-			ReplicaCount:         h.replicaCount,
+			ReplicaCount:         h.disk.replicaCount,
 			IsDiskLow:            h.load.GetIsDiskLow(),
-			StoreFreeBytes:       h.load.GetStoreFreeBytes(),
+			Disk:                 h.getDisk(),
 		})
 	}
 	return scheduler.NewCluster(hosts)

@@ -91,7 +91,7 @@ func (s *hostSet) isHostAbsent(name string) bool {
 // findHostWithMostDiskSpace returns the first such host among names, or nil if there is none.
 func (s *hostSet) findHostWithMostDiskSpace(names []string) (best *host) {
 	for _, name := range names {
-		if h := s.hostsByName[name]; h != nil && (best == nil || h.load.GetStoreFreeBytes() > best.load.GetStoreFreeBytes()) {
+		if h := s.hostsByName[name]; h != nil && (best == nil || h.getDisk().RoomBytes > best.getDisk().RoomBytes) {
 			best = h
 		}
 	}

@@ -68,6 +68,7 @@ type job struct {
 
 	// replicas is the newest plan's second holder of each rank's image, and then of the directory.
 	replicas []string
+	disk     jobDisks
 	cut      *scheduler.Cut
 	repairAt time.Duration
 	// intactRecord is a value of saved whose images needed no repair, with the same repairer.uncountedHosts as now.
@@ -220,6 +221,7 @@ func (c *Core) publishJob(j *job, staleHosts map[string]bool) {
 	c.chargeJob(j, -1, staleHosts)
 	j.saved, j.savedAt = proto.CloneOf(j.record), c.uptime
 	c.chargeJob(j, +1, staleHosts)
+	c.markDiskChargesStale(j)
 }
 
 // chargeJob adds the job's saved record to the ledger if sign is +1, and subtracts it if sign is -1.

@@ -17,6 +17,8 @@ type jobSet struct {
 	jobsByNumber map[uint64]*job
 	// lastJobNumber is the highest number that a job has had.
 	lastJobNumber uint64
+	// staleDiskJobs wait for refreshDiskCharges.
+	staleDiskJobs []*job
 }
 
 // findJob resolves an ID, a name or a number. A name selects the caller's newest job that has it, or else,

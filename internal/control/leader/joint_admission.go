@@ -9,7 +9,10 @@ import (
 )
 
 func buildAdmissionRequest(spec *gangpb.JobSpec) scheduler.Request {
-	return scheduler.Request{RankCount: spec.CountVMs(), RanksPerVM: spec.GetVMSize(), Demand: computeDemand(spec), HostNeeds: getInitialHostNeeds(spec), KeepSpare: true}
+	return scheduler.Request{
+		RankCount: spec.CountVMs(), RanksPerVM: spec.GetVMSize(), Demand: computeDemand(spec), Disk: scheduler.DiskNeed{IsUnmeasured: true},
+		HostNeeds: getInitialHostNeeds(spec), KeepSpare: true,
+	}
 }
 
 // checkJointAdmission refuses jobs that are to be submitted in this order, if one with no_queue would not fit beside the earlier ones.
@@ -34,7 +37,7 @@ func (c *Core) checkJointAdmission(owner *gangpb.Owner, specs []*gangpb.JobSpec)
 		}
 		request := buildAdmissionRequest(spec)
 		if hosts, err := cluster.Place(request); err == nil {
-			cluster.Reserve(hosts, request.Demand)
+			cluster.ReservePlacement(hosts, request)
 		} else if spec.GetNoQueue() {
 			return status.Errorf(codes.ResourceExhausted, "job %s cannot start now beside the jobs before it: %v", spec.GetName(), err)
 		}

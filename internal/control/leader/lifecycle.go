@@ -85,6 +85,7 @@ func (c *Core) releaseJob(j *job, trigger jobTrigger, reason string) {
 	j.Migration, j.NetworkSecret = nil, nil
 	j.progress, j.cut, j.waitReason, j.waitingSince = nil, nil, "", c.uptime
 	c.setReplicas(j, nil)
+	c.setDiskWaitReason(j, "")
 	j.restartHosts = j.wait.standby.hosts
 	c.endWait(j)
 	c.cancelCall(&j.drainCall)
@@ -173,6 +174,9 @@ func (c *Core) RequestRestart(caller string, request *gangpb.RequestRestartReque
 	if reporter := request.GetReporter(); reporter != "" {
 		recordBrokenLinks(j, reporter, slices.DeleteFunc(suspectHosts, func(name string) bool { return name == reporter }))
 		suspectHosts = nil
+	}
+	if cause := request.GetCause(); cause.GetKind() == gangpb.CauseDiskFull {
+		c.recordFullDisk(j, cause.GetHost())
 	}
 	c.interruptJob(j, request.GetCause(), request.GetReason(), suspectHosts)
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -55,15 +56,23 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 		return []string{destination}, err
 	}
 	request := scheduler.MigrationRequest{RankCount: len(ranks), Demand: j.getDemand(), CPUClass: j.record.GetCpuClass(), MaxNoise: limits.GetMaxNoise(), HostNeeds: c.getHostNeeds(j)}
+	sizes := j.listImageSizes()
 	for index, rank := range ranks {
 		if int(rank) >= len(j.GetRanks()) || slices.Index(ranks, rank) != index {
 			return nil, fmt.Errorf("rank %d is repeated or not in the range 0 to %d", rank, len(j.GetRanks())-1)
 		}
 		request.ExcludedHosts = append(request.ExcludedHosts, j.GetRanks()[rank].GetHost())
 		request.Holders = append(request.Holders, listHolderHosts(findImage(j.GetCheckpoint(), imageName(rank)))...)
+		request.RankDiskBytes += sizes[rank].GetPeakBytes() / int64(len(ranks))
 	}
 	cluster := c.buildCluster((*host).isSchedulable)
-	cluster.Release(j.GetMigration().ListDestinations(), request.Demand)
+	cluster.ReleaseJob(j.GetMigration().ListDestinations(), request.Demand, func(yield func(string, int64) bool) {
+		for position, name := range j.GetMigration().ListDestinations() {
+			if !yield(name, min(sizes[j.GetMigration().GetRanks()[position]].GetPeakBytes(), c.hostsByName[name].disk.entries[j.GetId()].rankBytes)) {
+				return
+			}
+		}
+	})
 	if requested != "" {
 		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested, j.GetSpec().GetVMSize())
 	}
@@ -81,6 +90,10 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 		return nil, fmt.Errorf("host %s has room, but the job has just had noise or a failure there", h.Name)
 	} else if h != nil {
 		return nil, fmt.Errorf("host %s has room, but %s, expected at most %.2f", h.Name, h.DescribeNoise(), request.MaxNoise)
+	}
+	unlimited.RankDiskBytes = 0
+	if h := cluster.SelectDestination(unlimited); h != nil {
+		return nil, newDiskSpaceError(h, request)
 	}
 	shortage := fmt.Sprintf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks)*j.GetSpec().GetVMSize())
 	return nil, errors.New(mentionConstraint(shortage, constraint))
@@ -101,8 +114,15 @@ func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.Mi
 			return fmt.Errorf("host %s has no room for %d more ranks, in VMs of %d", name, request.RankCount*vmSize, vmSize)
 		}
 		return fmt.Errorf("host %s has %d free slots, expected at least %d", name, destination.CountFreeSlots(request.Demand), request.RankCount)
+	case !request.HasDiskRoom(destination):
+		return newDiskSpaceError(destination, request)
 	}
 	return nil
+}
+
+func newDiskSpaceError(destination *scheduler.Host, request scheduler.MigrationRequest) error {
+	return fmt.Errorf("host %s has free slots, but %s of disk space for images, expected %s", destination.Name,
+		humanize.IBytes(uint64(max(destination.Disk.RoomBytes, 0))), humanize.IBytes(uint64(request.RankDiskBytes)*uint64(request.RankCount)))
 }
 
 // FinishMigration implements gangpb.ControlServer.FinishMigration for the agent on host caller.

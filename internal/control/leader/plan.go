@@ -38,12 +38,18 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 	if !isInput {
 		sources = append(listRankHosts(j.Job), caller)
 	}
+	if len(request.GetReplacements()) > 0 && !isInput {
+		return c.replaceReplicas(j, request), nil
+	}
 	if request.GetReplacementFreeBytes() > 0 {
 		return c.planReplacements(j, sources, request)
 	}
-	replicas, err := c.selectReplicas(j, sources, request.GetAvoidHosts())
+	replicas, err := c.selectCutReplicas(j, sources, request.GetAvoidHosts(), request.GetCurrentReplicas())
 	if err != nil {
 		return nil, err
+	}
+	if request.GetWasDiskFull() {
+		c.setDiskWaitReason(j, "its save has found a disk full, and is repeated")
 	}
 	var delay time.Duration
 	// The rare cuts of batch jobs reserve no time.
@@ -79,60 +85,6 @@ func (c *Core) planReplacements(j *job, sources []string, request *gangpb.PlanCh
 		}
 	}
 	return plan, nil
-}
-
-// selectReplicas returns the second holder for each entry of sources.
-func (c *Core) selectReplicas(j *job, sources, avoidHosts []string) ([]string, error) {
-	// A host that is only between sessions stays a holder, so that a failover costs no full transfer.
-	cluster := c.buildCluster(func(h *host) bool { return !h.isDown() })
-	isAvoided := func(h *host) bool { return !h.isDown() && (!h.isInService() || h.isSilent() || h.isDiskFull()) }
-	avoidHosts = slices.Concat(avoidHosts, c.listHostNames(isAvoided))
-	for _, name := range j.replicas {
-		if previous := cluster.FindHost(name); previous != nil {
-			previous.ReplicaCount--
-		}
-	}
-	requests := make([]scheduler.ReplicaRequest, len(sources))
-	for index, source := range sources {
-		name := imageName(index)
-		if index == len(sources)-1 {
-			name = directoryImage
-		}
-		image := findImage(j.GetCheckpoint(), name)
-		preferred := listHolderHosts(image)
-		if len(j.replicas) == len(sources) {
-			preferred = append(preferred, j.replicas[index])
-		}
-		requests[index] = scheduler.ReplicaRequest{
-			SourceRack:     c.getRack(source),
-			SizeBytes:      image.GetSizeBytes(),
-			ExcludedHosts:  []string{source},
-			AvoidHosts:     append(slices.Clip(avoidHosts), j.listUnreachablePeers(source)...),
-			PreferredHosts: preferred,
-		}
-	}
-	// The directory comes last, so that it does not count as a host's share of the ranks' images.
-	replicas, rankCount := make([]string, len(sources)), len(sources)-1
-	for index, replica := range append(cluster.SelectReplicas(requests[:rankCount]), cluster.SelectReplica(requests[rankCount])) {
-		if replica == nil {
-			return nil, status.Errorf(codes.Aborted, "plan checkpoint of job %s: no host other than %s is up to hold a second copy", j.GetId(), sources[index])
-		}
-		replicas[index] = replica.Name
-	}
-	return replicas, nil
-}
-
-func (c *Core) setReplicas(j *job, replicas []string) {
-	charge := func(names []string, sign int) {
-		for _, name := range names {
-			if h := c.hostsByName[name]; h != nil {
-				h.replicaCount += sign
-			}
-		}
-	}
-	charge(j.replicas, -1)
-	charge(replicas, +1)
-	j.replicas = replicas
 }
 
 // reserveCut reserves the time of the job's next cut, which writes one image for each entry of

@@ -21,7 +21,7 @@ func (c *Core) listPlacedJobs() []scheduler.PlacedJob {
 	for _, j := range c.jobs {
 		if j.isPlaced() && !j.isBatch() {
 			placed = append(placed, scheduler.PlacedJob{
-				ID: j.GetId(), Hosts: listRankHosts(j.Job), Demand: j.getDemand(), Precedence: c.getPrecedence(j),
+				ID: j.GetId(), Hosts: listRankHosts(j.Job), Demand: j.getDemand(), DiskCharges: j.listPendingDiskBytes(), Precedence: c.getPrecedence(j),
 				IsLeaving: j.suspendCall != 0 || j.isSuspendRequested || j.GetStopRequest() != nil,
 			})
 		}

@@ -98,7 +98,10 @@ func (l copyList) listBusyHosts() []string {
 func (r *repairer) repairImages() {
 	r.cancelObsoleteCopies()
 	r.fetchStandbyImages()
-	getCluster := sync.OnceValue(func() *scheduler.Cluster { return r.core.buildCluster((*host).isSchedulable) })
+	getTargets := sync.OnceValue(func() repairTargets {
+		cluster := r.core.buildCluster((*host).isSchedulable)
+		return repairTargets{cluster, cluster.FindMaxCopyBytes(), r.listHostNames(func(h *host) bool { return r.uptime < h.avoidCopiesUntil })}
+	})
 	hasSeveralRacks := r.spansRacks(r.listHostNames((*host).isSchedulable))
 	if uncounted := r.listHostNames(func(h *host) bool { return !r.isHostCounted(h) }); !slices.Equal(uncounted, r.uncountedHosts) {
 		r.uncountedHosts = uncounted
@@ -107,9 +110,14 @@ func (r *repairer) repairImages() {
 		}
 	}
 	for _, j := range r.jobs {
+		if j.disk.reportedAt != 0 && r.hasReached(j.disk.reportedAt) {
+			j.disk.reportedAt = 0
+			r.markDiskChargesStale(j)
+		}
 		if j.intactRecord == j.saved {
 			continue
 		}
+		j.disk.lacksRepairRoom = false
 		isIntact := j.isPlaced()
 		for key, image := range iterateJobImages(j.saved.GetJob()) {
 			if len(r.copies) >= maxCopyCount {
@@ -118,7 +126,7 @@ func (r *repairer) repairImages() {
 			// The next checkpoint of a placed job gets two racks from its plan.
 			isDue := r.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && r.isInOneRack(image)
 			if isDue && r.hasReached(j.repairAt) && !r.copies.contains(j, key) && r.findStandbyHost(j, key, image) == nil {
-				r.startRepair(getCluster(), j, key, image)
+				r.startRepair(getTargets(), j, key, image)
 			}
 			isIntact = isIntact && !isDue
 		}
@@ -191,12 +199,20 @@ func (r *repairer) cancelCopies(matches func(*imageCopy) bool) {
 	r.copies = slices.DeleteFunc(r.copies, func(pending *imageCopy) bool {
 		if matches(pending) {
 			r.cancelCall(&pending.call)
+			r.markDiskChargesStale(pending.job)
 		}
 		return pending.call == 0
 	})
 }
 
-func (r *repairer) startRepair(cluster *scheduler.Cluster, j *job, key imageKey, image *gangpb.SavedImage) {
+// repairTargets is where the repairs of one pass can go.
+type repairTargets struct {
+	cluster      *scheduler.Cluster
+	maxCopyBytes int64
+	avoidHosts   []string
+}
+
+func (r *repairer) startRepair(targets repairTargets, j *job, key imageKey, image *gangpb.SavedImage) {
 	holders, sources := listHolderHosts(image), r.listLiveHolders(image)
 	if len(sources) == 0 {
 		r.startSalvage(j, key, image)
@@ -208,18 +224,32 @@ func (r *repairer) startRepair(cluster *scheduler.Cluster, j *job, key imageKey,
 	}
 	request := scheduler.ReplicaRequest{
 		SourceRack:    r.getRack(append(r.listCountedHolders(image), sources...)[0]),
-		SizeBytes:     image.GetSizeBytes(),
+		Size:          scheduler.ImageSize{Bytes: clampBytes(image.GetSizeBytes())},
+		MinFit:        scheduler.FitsNextCut,
+		LeavesReserve: true,
+		IsInactive:    !j.takesCuts(),
 		ExcludedHosts: slices.Concat(holders, busy),
-		AvoidHosts:    r.listHostNames(func(h *host) bool { return r.uptime < h.avoidCopiesUntil }),
+		AvoidHosts:    targets.avoidHosts,
+	}
+	if j.takesCuts() && key.name >= 0 {
+		request.Size.ChangeBytes = j.estimateChangeBytes(request.Size.Bytes)
 	}
 	// The host that uses the image now has fetched its blocks already.
 	if j.isPlaced() && key.name >= 0 {
 		request.PreferredHosts = []string{j.GetRanks()[key.name].GetHost()}
+		if j.takesCuts() && key.findCheckpoint(j.Job) == j.GetCheckpoint() {
+			request.Holders, request.HeldBytes = request.PreferredHosts, request.Size.GetPeakBytes()
+		}
 	} else if j.isPlaced() {
 		request.PreferredHosts = []string{j.GetCoordinator()}
 	}
-	selected := cluster.SelectReplica(request)
-	if selected != nil && (r.needsRepair(image) || selected.Rack != request.SourceRack && !slices.Contains(request.AvoidHosts, selected.Name)) {
+	var selected *scheduler.Host
+	if request.Size.Bytes <= targets.maxCopyBytes || len(request.Holders) > 0 && !slices.Contains(holders, request.Holders[0]) {
+		selected = targets.cluster.SelectReplica(request)
+	}
+	if selected == nil {
+		j.disk.lacksRepairRoom = j.disk.lacksRepairRoom || len(busy) == 0
+	} else if r.needsRepair(image) || selected.Rack != request.SourceRack && !slices.Contains(request.AvoidHosts, selected.Name) {
 		r.startCopy(j, key, image, r.hostsByName[selected.Name], sources)
 	}
 }
@@ -239,12 +269,14 @@ func (r *repairer) startCopy(j *job, key imageKey, image *gangpb.SavedImage, des
 	timeout := minCopyTimeout + time.Duration(image.GetSizeBytes()/minCopyBytesPerSecond)*time.Second
 	pending.call = r.startCall(destination, message, timeout, func(result CallResult) { r.completeCopy(pending, destination, result) })
 	r.copies = append(r.copies, pending)
+	r.markDiskChargesStale(j)
 }
 
 func (r *repairer) completeCopy(pending *imageCopy, destination *host, result CallResult) {
 	r.copies = slices.DeleteFunc(r.copies, func(other *imageCopy) bool { return other == pending })
 	r.requestReconcile()
 	j, image := pending.job, pending.findImage()
+	r.markDiskChargesStale(j)
 	if r.jobsByID[j.GetId()] == nil || image == nil {
 		return
 	}
@@ -268,6 +300,7 @@ func (r *repairer) completeCopy(pending *imageCopy, destination *host, result Ca
 		index := max(slices.IndexFunc(image.GetHolders(), isUnusable), 0)
 		image.Holders = slices.Delete(image.Holders, index, index+1)
 	}
+	j.disk.reportedAt = r.uptime + diskReportDelay
 	image.Holders = append(image.Holders, proto.CloneOf(result.Holder))
 	checkpointID := pending.image.findCheckpoint(j.Job).GetId()
 	event := &gangpb.Event{

@@ -91,6 +91,7 @@ func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 	delete(c.jobsByID, j.GetId())
 	delete(c.jobsByNumber, j.GetNumber())
 	c.inputs.remove(j)
+	c.markDiskChargesStale(j)
 	c.tasks.resetTask(&j.task)
 	c.tasks.resetTask(&j.publication.hostTask)
 	if c.isRestorePending {

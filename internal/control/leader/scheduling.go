@@ -122,8 +122,8 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 			}
 			continue
 		}
-		cluster.Reserve(hosts, request.Demand)
-		unheld.Reserve(hosts, request.Demand)
+		cluster.ReservePlacement(hosts, request)
+		unheld.ReservePlacement(hosts, request)
 		c.startJob(j, hosts)
 	}
 	return firstBlocked
@@ -269,6 +269,7 @@ func (c *Core) buildRequest(j *job) scheduler.Request {
 		RankCount:     j.GetSpec().CountVMs(),
 		RanksPerVM:    j.GetSpec().GetVMSize(),
 		Demand:        j.getDemand(),
+		Disk:          c.buildDiskNeed(j),
 		HostNeeds:     c.getHostNeeds(j),
 		PreviousHosts: j.record.GetPreviousHosts(),
 		AvoidHosts:    c.listSuspects(j),
@@ -288,7 +289,7 @@ func (c *Core) listTimeLimitedJobs() []scheduler.RunningJob {
 	var running []scheduler.RunningJob
 	for _, j := range c.jobs {
 		if remaining, isLimited := c.getRemainingTime(j); isLimited && j.isPlaced() && !j.isBatch() {
-			running = append(running, scheduler.RunningJob{Hosts: listRankHosts(j.Job), Demand: j.getDemand(), RemainingTime: remaining})
+			running = append(running, scheduler.RunningJob{Hosts: listRankHosts(j.Job), Demand: j.getDemand(), DiskCharges: j.listPendingDiskBytes(), RemainingTime: remaining})
 		}
 	}
 	return running

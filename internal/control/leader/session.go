@@ -52,6 +52,7 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 		c.applyDescription(h, description)
 	}
 	c.lastSession++
+	h.disk.clearStoredBytes()
 	h.recordVersions, h.failedRecordVersions, h.connectedAt = map[string]uint64{}, map[string]uint64{}, c.uptime
 	c.observeLogicalTime(report.GetDiskRevisions().GetLogicalTime())
 	h.session, h.issueTimeNanoseconds = c.lastSession, report.GetIssueTimeNanoseconds()
@@ -102,6 +103,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	if report.GetLoad() != nil {
 		h.load = report.GetLoad()
 	}
+	h.disk.applyStoredBytes(report.GetStoredBytes())
 	if c.recordThrottles(h) || h.record.GetDrain() == drainInProgress || h.isStopping() {
 		c.requestReconcile()
 	}
@@ -123,6 +125,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 				c.requestReconcile()
 			}
 			c.excludeHeldTime(j, progress)
+			c.recordProgressSizes(j, progress)
 			j.progress, j.stepHistory = progress, addStepSample(j.stepHistory, c.now, progress)
 		}
 	}

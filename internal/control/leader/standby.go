@@ -60,11 +60,14 @@ func (c *Core) setStandby(j *job, next standby) {
 	}
 	charge(j.wait.standby.spareSlots, -1)
 	charge(next.spareSlots, +1)
+	if !slices.Equal(j.wait.standby.hosts, next.hosts) {
+		c.markDiskChargesStale(j)
+	}
 	j.wait.standby = next
 }
 
 // planRestart returns the hosts on which the job would restart now, without both ends of any of links.
-// It returns no hosts and no error if the job would first preempt others.
+// It returns no hosts and no error if the job would first preempt others. It charges the disks of cluster.
 func (c *Core) planRestart(cluster *scheduler.Cluster, j *job, preferredHosts []string, links []*statepb.Link) ([]string, error) {
 	if reason := c.findBlockingReason(cluster, j); reason != "" {
 		return nil, errors.New(reason)
@@ -78,6 +81,7 @@ func (c *Core) planRestart(cluster *scheduler.Cluster, j *job, preferredHosts []
 		if link := findUsedLink(links, hosts); link != nil {
 			return nil, newLinkError(link)
 		}
+		cluster.ReserveDisks(hosts, request)
 		return hosts, nil
 	}
 	if victimIDs, _ := scheduler.NewPreemption(released, c.listPlacedJobs()).SelectVictims(request, c.getVictimFilter(j)); len(victimIDs) > 0 {

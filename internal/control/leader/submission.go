@@ -187,6 +187,7 @@ func (c *Core) checkCanEverFit(request scheduler.Request) error {
 	if reason := checkHostCount(everyHost); reason != "" {
 		return status.Errorf(codes.ResourceExhausted, "the job can never fit: %s", reason)
 	}
+	request.Disk = scheduler.DiskNeed{} // Space may be freed.
 	if _, err := everyHost.Place(request); err != nil {
 		return status.Errorf(codes.ResourceExhausted, "the job can never fit: %v", err)
 	}

@@ -149,7 +149,7 @@ func (c *Core) buildBaseView(j *job) *gangpb.Job {
 	if view.GetState() == stateSuspended && view.GetPreemptedBy() != "" {
 		view.Reason = fmt.Sprintf("preempted by job %s, and resumes when there is room", view.GetPreemptedBy())
 	}
-	view.Reason = joinClauses("; ", view.GetReason(), cmp.Or(j.wait.reason, j.waitReason, c.explainBlockedDrain(j)))
+	view.Reason = joinClauses("; ", view.GetReason(), cmp.Or(j.wait.reason, j.waitReason, j.disk.waitReason, c.explainBlockedDrain(j)))
 	if checkpoint := view.GetCheckpoint(); view.GetState().IsFinal() && checkpoint.GetDirectory() != nil && c.isDirectoryLost(j) {
 		view.IsOutputLost, view.Reason = true, joinClauses("; ", view.GetReason(), "no copy of the output remains on the hosts")
 	}

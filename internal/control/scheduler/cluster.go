@@ -6,6 +6,7 @@
 // Invariants:
 //   - A placement has all ranks of a job or none, all within one CPU class, and on hosts that meet its constraint.
 //   - A placement never takes a host's use of any resource above its capacity.
+//   - A placement, a move and a repair never need more of a disk than its room.
 package scheduler
 
 import (
@@ -93,8 +94,7 @@ type Host struct {
 	IsThrottled bool
 	// ReplicaCount is the number of second copies that running jobs send to this host.
 	ReplicaCount int
-	// StoreFreeBytes is 0 when unknown.
-	StoreFreeBytes uint64
+	Disk         Disk
 	// IsDiskLow hosts get ranks only if those do not fit on others.
 	IsDiskLow bool
 	// DrainDelay is the time until the host's scheduled drain, or nil.
@@ -181,7 +181,8 @@ func (c *Cluster) Clone() *Cluster {
 func (c *Cluster) CloneEmpty() *Cluster {
 	empty := c.Clone()
 	for index := range empty.hosts {
-		empty.hosts[index].Used, empty.hosts[index].Batch = Resources{}, BatchUsage{}
+		host := &empty.hosts[index]
+		host.Used, host.Batch, host.Disk.RoomBytes = Resources{}, BatchUsage{}, host.Disk.IdleRoomBytes
 	}
 	return empty
 }

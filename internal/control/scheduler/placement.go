@@ -22,6 +22,7 @@ type Request struct {
 	Holders [][]string
 	// ImageBytes is the size of the largest of those images.
 	ImageBytes uint64
+	Disk       DiskNeed
 	// AvoidHosts are used only if the job does not fit without them.
 	AvoidHosts []string
 	// KeepSpare leaves the spare slots free, unless nothing else runs in the CPU class.
@@ -105,18 +106,25 @@ func (c *class) omitSpareHosts(request Request) []candidate {
 // nothing.
 func (c *Cluster) Place(request Request) ([]string, error) {
 	var best *class
+	var disks *diskSlots
 	for _, excluded := range listExclusions(request.AvoidHosts) {
-		best = c.selectClass(request, excluded)
-		if best.countUsableSlots() >= request.RankCount {
+		disks = newDiskSlots(&request)
+		for best = c.selectClass(request, disks, excluded); best.countUsableSlots() >= request.RankCount; best = c.selectClass(request, disks, excluded) {
 			best.omitCandidates(request, func(host candidate) bool { return host.IsDiskLow })
 			// A restart is fastest on the previous hosts, however soon they drain.
 			best.omitCandidates(request, func(host candidate) bool {
 				return request.Outlasts(host.DrainDelay) && !slices.Contains(request.PreviousHosts, host.Name)
 			})
-			return assignRanks(request, best.omitSpareHosts(request)), nil
+			placement := assignRanks(request, best.omitSpareHosts(request))
+			if !c.hasRoomForCopies(&request, placement) {
+				return nil, errNoRoomForCopies
+			}
+			if disks.accept(c, placement) {
+				return placement, nil
+			}
 		}
 	}
-	return nil, c.explainShortage(request, best)
+	return nil, c.explainShortage(request, disks, best)
 }
 
 // listExclusions returns the sets of hosts to do without, best first and the empty set last. If two
@@ -135,7 +143,7 @@ func listExclusions(avoidHosts []string) [][]string {
 
 // selectClass returns the permitted class with the most usable slots, which leaves the job the most
 // room for recovery.
-func (c *Cluster) selectClass(request Request, excluded []string) *class {
+func (c *Cluster) selectClass(request Request, disks *diskSlots, excluded []string) *class {
 	var classes []*class
 	for index := range c.hosts {
 		host := &c.hosts[index]
@@ -147,7 +155,7 @@ func (c *Cluster) selectClass(request Request, excluded []string) *class {
 			classIndex = len(classes)
 			classes = append(classes, &class{name: host.CPUClass})
 		}
-		classes[classIndex].addHost(host, request.Demand)
+		classes[classIndex].addHost(host, request.Demand, disks)
 	}
 	if len(classes) == 0 {
 		return &class{}
@@ -164,11 +172,15 @@ func (r *Request) permitsHost(host *Host) bool {
 	return (r.CPUClass == nil || *r.CPUClass == host.CPUClass) && r.permits(host)
 }
 
-func (c *class) addHost(host *Host, demand Resources) {
+func (c *class) addHost(host *Host, demand Resources, disks *diskSlots) {
 	c.hostCount++
 	c.totalSlots += host.countTotalSlots(demand)
 	c.isInUse = c.isInUse || host.Used.CPUs > 0
-	if freeSlots := host.CountFreeSlots(demand); freeSlots > 0 {
+	freeSlots := host.CountFreeSlots(demand)
+	if freeSlots > 0 {
+		freeSlots = min(freeSlots, disks.count(host))
+	}
+	if freeSlots > 0 {
 		c.freeSlots += freeSlots
 		c.candidates = append(c.candidates, candidate{Host: host, freeSlots: freeSlots})
 	}

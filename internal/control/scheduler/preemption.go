@@ -7,9 +7,10 @@ import (
 
 // PlacedJob is a job that holds slots, and that a job with a higher priority may preempt.
 type PlacedJob struct {
-	ID     string
-	Hosts  []string
-	Demand Resources
+	ID          string
+	Hosts       []string
+	Demand      Resources
+	DiskCharges DiskCharges
 	Precedence
 	// IsLeaving is set if the job is being suspended or ended, so that its slots cost nothing.
 	IsLeaving bool
@@ -70,13 +71,13 @@ func (p *Preemption) SelectVictims(request Request, filter VictimFilter) (victim
 		}
 	}
 	for _, victim := range victims {
-		p.future.Release(victim.Hosts, victim.Demand)
+		p.future.releasePlacedJob(victim)
 		p.candidates = slices.DeleteFunc(p.candidates, func(other PlacedJob) bool { return other.ID == victim.ID })
 		victimIDs = append(victimIDs, victim.ID)
 	}
 	if fits {
 		hosts, _ := p.future.Place(request)
-		p.future.Reserve(hosts, request.Demand)
+		p.future.ReservePlacement(hosts, request)
 	}
 	return victimIDs, fits
 }
@@ -86,7 +87,7 @@ func (p *Preemption) SelectVictims(request Request, filter VictimFilter) (victim
 func (p *Preemption) selectFewest(request Request, candidates []PlacedJob) (victims []PlacedJob, fits bool) {
 	trial := p.future.Clone()
 	for _, candidate := range candidates {
-		trial.Release(candidate.Hosts, candidate.Demand)
+		trial.releasePlacedJob(candidate)
 	}
 	if !trial.canPlace(request) {
 		return nil, false
@@ -97,27 +98,34 @@ func (p *Preemption) selectFewest(request Request, candidates []PlacedJob) (vict
 		return cmp.Or(CompareTrueFirst(b.IsLeaving, a.IsLeaving), compareSizes(a, b))
 	})
 	for _, candidate := range ordered {
-		if trial.Reserve(candidate.Hosts, candidate.Demand); !trial.canPlace(request) {
-			trial.Release(candidate.Hosts, candidate.Demand)
+		if trial.reservePlacedJob(candidate); !trial.canPlace(request) {
+			trial.releasePlacedJob(candidate)
 			victims = append(victims, candidate)
 		}
 	}
 	// A smaller job may do in place of the smallest victim.
 	if len(victims) > 0 && !victims[0].IsLeaving {
-		trial.Reserve(victims[0].Hosts, victims[0].Demand)
+		trial.reservePlacedJob(victims[0])
 		spared := slices.DeleteFunc(slices.Clone(candidates), func(job PlacedJob) bool {
 			return slices.ContainsFunc(victims[1:], func(victim PlacedJob) bool { return victim.ID == job.ID })
 		})
 		slices.SortStableFunc(spared, compareSizes)
 		for _, candidate := range spared {
-			if trial.Release(candidate.Hosts, candidate.Demand); trial.canPlace(request) {
+			if trial.releasePlacedJob(candidate); trial.canPlace(request) {
 				victims[0] = candidate
 				break
 			}
-			trial.Reserve(candidate.Hosts, candidate.Demand)
+			trial.reservePlacedJob(candidate)
 		}
 	}
 	return victims, true
+}
+
+func (c *Cluster) reservePlacedJob(job PlacedJob) {
+	c.chargeJob(job.Hosts, job.Demand, job.DiskCharges, 1)
+}
+func (c *Cluster) releasePlacedJob(job PlacedJob) {
+	c.ReleaseJob(job.Hosts, job.Demand, job.DiskCharges)
 }
 
 func (c *Cluster) canPlace(request Request) bool {

@@ -47,6 +47,7 @@ func (j *QueuedJob) mayBeOvertaken() bool {
 type RunningJob struct {
 	Hosts         []string
 	Demand        Resources
+	DiskCharges   DiskCharges
 	RemainingTime time.Duration
 }
 
@@ -98,6 +99,8 @@ type shape struct {
 	victimOwner string
 	// excessOwner is the owner of a job with an ExcessPriority, which gives it further victims.
 	excessOwner string
+	// measuredID is the ID of a job with images, whose sizes and holders no other job shares.
+	measuredID string
 }
 
 func (j *QueuedJob) getShape() shape {
@@ -105,6 +108,9 @@ func (j *QueuedJob) getShape() shape {
 	result := shape{rankCount: r.RankCount, demand: r.Demand, constraint: r.Constraint, victimOwner: j.VictimOwner}
 	if j.ExcessPriority > 0 {
 		result.excessOwner = j.Owner
+	}
+	if len(r.Disk.Images) > 0 {
+		result.measuredID = j.ID
 	}
 	if r.CPUClass != nil {
 		result.hasClass, result.cpuClass = true, *r.CPUClass
@@ -155,7 +161,7 @@ func (p *admissionPass) decide(job *QueuedJob) Admission {
 	if delaysBlocked {
 		p.blocked.OvertakeCount++
 	}
-	p.cluster.Reserve(hosts, job.Request.Demand)
+	p.cluster.ReservePlacement(hosts, job.Request)
 	return Admission{Job: job, Hosts: hosts}
 }
 
@@ -165,7 +171,7 @@ func (p *admissionPass) admitBesideBlocked(job *QueuedJob) Admission {
 		request := job.Request
 		request.blocked = &p.blocked.Request
 		if hosts, err := p.cluster.Place(request); err == nil {
-			p.cluster.Reserve(hosts, request.Demand)
+			p.cluster.ReservePlacement(hosts, request)
 			return Admission{Job: job, Hosts: hosts}
 		}
 		p.keptShapes[job.getShape()] = true
@@ -205,7 +211,7 @@ func (p *admissionPass) recordBlocked(job *QueuedJob) {
 	future := p.cluster.Clone()
 	byEnd := func(a, b RunningJob) int { return cmp.Compare(a.RemainingTime, b.RemainingTime) }
 	for _, ending := range slices.SortedStableFunc(slices.Values(p.running), byEnd) {
-		future.Release(ending.Hosts, ending.Demand)
+		future.ReleaseJob(ending.Hosts, ending.Demand, ending.DiskCharges)
 		if _, err := future.Place(job.Request); err == nil {
 			p.backfillWindow = ending.RemainingTime
 			return

@@ -41,7 +41,7 @@ func (s *queueSimulation) runTick() []Admission {
 	for _, admission := range admissions {
 		job := admission.Job
 		if job.WaitTime += queueTickInterval; admission.Hosts != nil {
-			s.running = append(s.running, simulatedJob{RunningJob{admission.Hosts, unitDemand, s.durations[job.ID]}, job.TimeLimit > 0})
+			s.running = append(s.running, simulatedJob{RunningJob{Hosts: admission.Hosts, Demand: unitDemand, RemainingTime: s.durations[job.ID]}, job.TimeLimit > 0})
 			s.queue = slices.DeleteFunc(s.queue, func(other *QueuedJob) bool { return other == job })
 		}
 	}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -9,96 +10,196 @@ import (
 // one host for each of 128 images would connect all pairs of hosts. See journal/wide-jobs.md.
 const maxReplicaHostCount = 10
 
+// DiskFit says how well a disk takes a copy. The values go from the worst to the best.
+type DiskFit int
+
+// The values of DiskFit.
+const (
+	DoesNotFit DiskFit = iota
+	// FitsNextCut means that the room takes the copy, but not its later changes.
+	FitsNextCut
+	FitsLaterCuts
+)
+
 // ReplicaRequest describes an image that needs another copy.
 type ReplicaRequest struct {
 	// SourceRack is the rack of the first copy.
 	SourceRack string
-	SizeBytes  uint64
+	Size       ImageSize
+	// Holders have HeldBytes of the image already, or have been charged for them.
+	Holders   []string
+	HeldBytes int64
+	// MinFit excludes the hosts on which the copy fits worse.
+	MinFit DiskFit
+	// LeavesReserve keeps the copy out of Disk.ReserveBytes.
+	LeavesReserve bool
+	// IsInactive is set if no cut follows, so that the copy goes to the host with the most room.
+	IsInactive bool
 	// ExcludedHosts are never selected.
 	ExcludedHosts []string
 	// AvoidHosts are selected only if there is no other host.
 	AvoidHosts []string
 	// PreferredHosts have most of the image's blocks already, best first.
 	PreferredHosts []string
+	// RequiredHost, if the cluster has it, is selected whatever the other fields say.
+	RequiredHost string
 }
 
 // replicaGroup is images of one source whose copies go to one host.
 type replicaGroup struct {
-	// ReplicaRequest has their total size.
+	// ReplicaRequest has their total size, and the HeldBytes of preferred.
 	ReplicaRequest
-	imageCount int
-	host       *Host
+	imageCount      int
+	preferred, host *Host
 }
 
-// SelectReplica returns the host for the copy and raises its ReplicaCount, or returns nil. It keeps
-// a preferred host so that transfers stay incremental, unless that is in the source's rack and another
-// rack can take the copy. Otherwise it spreads copies over hosts in
-// other racks, first over those with free CPUs, where a lost rank can restart from the local copy.
+func (c *Cluster) newReplicaGroup(request ReplicaRequest) *replicaGroup {
+	group := &replicaGroup{ReplicaRequest: request, preferred: c.findPreferredReplica(request)}
+	group.Size, group.HeldBytes = ImageSize{}, 0
+	return group
+}
+
+func (g *replicaGroup) addImage(request ReplicaRequest) {
+	g.imageCount++
+	g.Size = ImageSize{g.Size.Bytes + request.Size.Bytes, g.Size.ChangeBytes + request.Size.ChangeBytes}
+	if g.preferred != nil && slices.Contains(request.Holders, g.preferred.Name) {
+		g.HeldBytes += request.HeldBytes
+	}
+}
+
+func (g *replicaGroup) getHeldBytes(host *Host) int64 {
+	if host == g.preferred {
+		return g.HeldBytes
+	}
+	return 0
+}
+
+func (g *replicaGroup) computeFit(host *Host) DiskFit {
+	heldBytes, roomBytes := g.getHeldBytes(host), host.Disk.RoomBytes
+	if g.LeavesReserve {
+		roomBytes -= host.Disk.ReserveBytes
+	}
+	switch missingBytes := g.Size.GetPeakBytes() - heldBytes; {
+	case !host.Disk.IsKnown || heldBytes > 0 && missingBytes <= 0 || roomBytes >= max(missingBytes, minRoomBytes):
+		return FitsLaterCuts
+	case roomBytes >= max(g.Size.Bytes-heldBytes+min(g.Size.ChangeBytes, heldBytes), minRoomBytes):
+		return FitsNextCut
+	}
+	return DoesNotFit
+}
+
+// The costs of a replica host. Each outweighs any sum of the later ones.
+const (
+	avoidedCost  = 1 << 62
+	misfitCost   = 1 << 60
+	sameRackCost = 1 << 59
+	copyCost     = 1 << 24
+)
+
+// computeHostCost returns the part of the cost of host that does not depend on its load.
+func (g *replicaGroup) computeHostCost(host *Host) (cost int64, isEligible bool) {
+	fit := g.computeFit(host)
+	if cost = int64(FitsLaterCuts-fit) * misfitCost; host.Rack == g.SourceRack {
+		cost += sameRackCost
+	}
+	return cost, fit >= g.MinFit
+}
+
+// charge adds the group's copies to its host if sign is +1, and subtracts them if sign is -1.
+func (g *replicaGroup) charge(sign int) {
+	if g.host != nil {
+		g.host.ReplicaCount += sign * g.imageCount
+		g.host.Disk.RoomBytes -= int64(sign) * max(g.Size.GetPeakBytes()-g.getHeldBytes(g.host), 0)
+	}
+}
+
+// SelectReplica returns the host for the copy and charges it, or returns nil. A disk with room matters most, and
+// then another rack. Among equals it keeps a preferred host, so that transfers stay incremental. Otherwise
+// it spreads copies over hosts, first over those with free CPUs, where a lost rank can restart from the local copy.
 func (c *Cluster) SelectReplica(request ReplicaRequest) *Host {
-	return c.selectGroupReplica(request, 1)
+	group := c.newReplicaGroup(request)
+	group.addImage(request)
+	c.selectGroupReplica(group)
+	return group.host
 }
 
-func (c *Cluster) selectGroupReplica(request ReplicaRequest, imageCount int) *Host {
-	host := c.findPreferredReplica(request)
-	if preferred := host; host == nil || host.Rack == request.SourceRack {
-		host = c.findLeastLoadedReplica(request)
-		if preferred != nil && (host.Rack == request.SourceRack || !host.hasSpace(request.SizeBytes)) {
-			host = preferred
+func (c *Cluster) selectGroupReplica(group *replicaGroup) {
+	group.host = nil
+	maxCost := int64(math.MaxInt64)
+	if group.preferred != nil {
+		if cost, isEligible := group.computeHostCost(group.preferred); isEligible {
+			group.host, maxCost = group.preferred, cost
 		}
 	}
-	if host != nil {
-		host.ReplicaCount += imageCount
+	if required := c.FindHost(group.RequiredHost); group.RequiredHost != "" && required != nil {
+		group.host, maxCost = required, 0
 	}
-	return host
+	if maxCost > 0 {
+		group.host = cmp.Or(c.findLeastLoadedReplica(group, maxCost), group.host)
+	}
+	group.charge(+1)
 }
 
-func (h *Host) hasSpace(sizeBytes uint64) bool {
-	return h.StoreFreeBytes == 0 || h.StoreFreeBytes > sizeBytes
-}
-
-// findLeastLoadedReplica runs for each group and host, so it compares integers, and searches the request's lists only for a new best host.
-func (c *Cluster) findLeastLoadedReplica(request ReplicaRequest) (best *Host) {
-	const avoidedCost, fullCost, sameRackCost, copyCost = 1 << 61, 1 << 60, 1 << 59, 1 << 24
-	var bestCost int64
+// findLeastLoadedReplica returns a host whose cost without its load is below maxCost, or nil. It runs for each group
+// and host, so it compares integers, and searches the request's lists only for a new best host.
+func (c *Cluster) findLeastLoadedReplica(group *replicaGroup, maxCost int64) (best *Host) {
+	bestCost := int64(math.MaxInt64)
 	for index := range c.hosts {
 		host := &c.hosts[index]
-		cost := int64(host.ReplicaCount)*copyCost - (host.Capacity.CPUs - host.Used.CPUs)
-		if best != nil && cost >= bestCost {
+		loadCost := int64(host.ReplicaCount)*copyCost - (host.Capacity.CPUs - host.Used.CPUs)
+		if group.IsInactive && host.Disk.IsKnown {
+			loadCost = -host.Disk.RoomBytes
+		}
+		if loadCost >= bestCost {
 			continue
 		}
-		if host.Rack == request.SourceRack {
-			cost += sameRackCost
+		cost, isEligible := group.computeHostCost(host)
+		if !isEligible || cost >= maxCost || cost+loadCost >= bestCost {
+			continue
 		}
-		if !host.hasSpace(request.SizeBytes) {
-			cost += fullCost
-		}
-		if (best == nil || cost < bestCost) && slices.Contains(request.AvoidHosts, host.Name) {
+		if slices.Contains(group.AvoidHosts, host.Name) {
 			cost += avoidedCost
 		}
-		if (best == nil || cost < bestCost) && !slices.Contains(request.ExcludedHosts, host.Name) {
-			best, bestCost = host, cost
+		if cost < maxCost && cost+loadCost < bestCost && !slices.Contains(group.ExcludedHosts, host.Name) {
+			best, bestCost = host, cost+loadCost
 		}
 	}
 	return best
 }
 
-// SelectReplicas is SelectReplica for the images of one checkpoint. The first of a request's ExcludedHosts is its source,
-// and the requests of one source differ only in SizeBytes and PreferredHosts. The result for a request that no host can serve is nil.
+// FindMaxCopyBytes returns the size of the largest copy that leaves the reserve of some host.
+func (c *Cluster) FindMaxCopyBytes() (maxBytes int64) {
+	for index := range c.hosts {
+		disk := &c.hosts[index].Disk
+		if !disk.IsKnown {
+			return math.MaxInt64
+		}
+		maxBytes = max(maxBytes, disk.RoomBytes-disk.ReserveBytes)
+	}
+	return maxBytes
+}
+
+// SelectReplicas is SelectReplica for the images of one checkpoint. The first of a request's ExcludedHosts is its source, and the
+// requests of one source differ only in their sizes, Holders, PreferredHosts and RequiredHost. The result for a request that no host can serve is nil.
 func (c *Cluster) SelectReplicas(requests []ReplicaRequest) []*Host {
 	groups, groupIndexes := c.groupReplicaRequests(requests)
-	for _, group := range groups {
-		group.host = c.selectGroupReplica(group.ReplicaRequest, group.imageCount)
+	// The copies that can stay where they are get the room first.
+	for _, hasPreferred := range []bool{true, false} {
+		for _, group := range groups {
+			if (group.preferred != nil) == hasPreferred {
+				c.selectGroupReplica(group)
+			}
+		}
 	}
-	// A host that seemed free may be preferred by later requests, and the host with the fewest copies may be the source
-	// of the last ones. Earlier requests then select again, because the disk of another host has no space for more than its share.
+	// The host with the fewest copies may be the source of the last requests. Earlier ones then select
+	// again, because the disk of another host has no space for more than its share.
 	for _, group := range groups {
-		if previous := group.host; previous != nil && c.findPreferredReplica(group.ReplicaRequest) == nil {
-			previous.ReplicaCount -= group.imageCount
-			if other := c.selectGroupReplica(group.ReplicaRequest, group.imageCount); other.ReplicaCount < previous.ReplicaCount+group.imageCount {
-				group.host = other
-			} else {
-				other.ReplicaCount -= group.imageCount
-				previous.ReplicaCount += group.imageCount
+		if previous := group.host; previous != nil && group.preferred == nil {
+			group.charge(-1)
+			if c.selectGroupReplica(group); group.host.ReplicaCount >= previous.ReplicaCount+group.imageCount {
+				group.charge(-1)
+				group.host = previous
+				group.charge(+1)
 			}
 		}
 	}
@@ -114,27 +215,29 @@ func (c *Cluster) groupReplicaRequests(requests []ReplicaRequest) (groups []*rep
 	type groupKey struct {
 		source    string
 		preferred *Host
+		required  string
 	}
 	imageCounts, openGroups := map[string]int{}, map[groupKey]int{}
 	for _, request := range requests {
 		imageCounts[request.ExcludedHosts[0]]++
 	}
 	for _, request := range requests {
-		key := groupKey{request.ExcludedHosts[0], c.findPreferredReplica(request)}
+		key := groupKey{request.ExcludedHosts[0], c.findPreferredReplica(request), request.RequiredHost}
 		index, isOpen := openGroups[key]
 		if !isOpen || groups[index].imageCount*maxReplicaHostCount >= imageCounts[key.source] {
 			index, openGroups[key] = len(groups), len(groups)
-			groups = append(groups, &replicaGroup{ReplicaRequest: request})
-		} else {
-			groups[index].SizeBytes += request.SizeBytes
+			groups = append(groups, c.newReplicaGroup(request))
 		}
-		groups[index].imageCount++
+		groups[index].addImage(request)
 		groupIndexes = append(groupIndexes, index)
 	}
 	return groups, groupIndexes
 }
 
 func (c *Cluster) findPreferredReplica(request ReplicaRequest) *Host {
+	if required := c.FindHost(request.RequiredHost); request.RequiredHost != "" && required != nil {
+		return required
+	}
 	var best *Host
 	for _, name := range request.PreferredHosts {
 		host := c.FindHost(name)

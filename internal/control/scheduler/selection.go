@@ -16,6 +16,19 @@ type MigrationRequest struct {
 	MaxNoise float64
 	// Holders have copies of the ranks' images, so a move to them transfers less.
 	Holders []string
+	// RankDiskBytes is what a rank needs on the disk of a host that is not among Holders once for it.
+	RankDiskBytes int64
+}
+
+// HasDiskRoom reports whether the disk of host takes the ranks.
+func (r *MigrationRequest) HasDiskRoom(host *Host) bool {
+	missingCount := r.RankCount
+	for _, name := range r.Holders {
+		if name == host.Name {
+			missingCount--
+		}
+	}
+	return !host.Disk.IsKnown || int64(missingCount)*r.RankDiskBytes <= max(host.Disk.RoomBytes, 0)
 }
 
 // SelectDestination returns the quietest host with room for all the ranks, or nil. Among equal ones it
@@ -23,7 +36,7 @@ type MigrationRequest struct {
 func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	isEligible := func(host *Host) bool {
 		return host.CPUClass == request.CPUClass && request.permits(host) && host.CountFreeSlots(request.Demand) >= request.RankCount &&
-			!slices.Contains(request.ExcludedHosts, host.Name) && (request.MaxNoise == 0 || host.isQuietEnough(request.MaxNoise))
+			!slices.Contains(request.ExcludedHosts, host.Name) && (request.MaxNoise == 0 || host.isQuietEnough(request.MaxNoise)) && request.HasDiskRoom(host)
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
 		return cmp.Or(

@@ -8,9 +8,11 @@ import (
 	"github.com/dustin/go-humanize/english"
 )
 
+var errNoRoomForCopies = errors.New("too little disk space for the second copies of its images")
+
 // explainShortage names what keeps the request from fitting in best, its most promising class.
-func (c *Cluster) explainShortage(request Request, best *class) error {
-	var cpuHostCount, memoryHostCount, storageHostCount, otherClassHostCount, unmatchedHostCount int
+func (c *Cluster) explainShortage(request Request, disks *diskSlots, best *class) error {
+	var diskHostCount, cpuHostCount, memoryHostCount, storageHostCount, otherClassHostCount, unmatchedHostCount int
 	for index := range c.hosts {
 		host := &c.hosts[index]
 		// What remains once the host is filled with this job's ranks shows which resource ran out.
@@ -20,6 +22,8 @@ func (c *Cluster) explainShortage(request Request, best *class) error {
 			unmatchedHostCount++
 		case best.hostCount == 0 || host.CPUClass != best.name:
 			otherClassHostCount++
+		case disks.count(host) < host.CountFreeSlots(request.Demand):
+			diskHostCount++
 		case free.CPUs < request.Demand.CPUs:
 			cpuHostCount++
 		case free.MemoryBytes < request.Demand.MemoryBytes:
@@ -41,6 +45,7 @@ func (c *Cluster) explainShortage(request Request, best *class) error {
 		{"reserved CPUs exhausted on %s", cpuHostCount, "host"},
 		{"reserved memory exhausted on %s", memoryHostCount, "host"},
 		{"storage cannot sustain the checkpoint interval on %s", storageHostCount, "host"},
+		{"too little disk space for its images on %s", diskHostCount, "host"},
 		{"another CPU class on %s", otherClassHostCount, "host"},
 		{"its constraint is not met by %s", unmatchedHostCount, "host"},
 		{"%s kept spare for recovery", min(best.spareSlots, best.freeSlots), "slot"},

@@ -1,0 +1,225 @@
+package scheduler
+
+import (
+	"iter"
+	"math"
+	"slices"
+)
+
+const (
+	// minRoomBytes is the least room in which a copy of any size fits.
+	minRoomBytes = 16 << 20
+	// imagesPerSlot is the number of images that a disk of the documented size holds for each rank of its host.
+	imagesPerSlot = 4
+)
+
+// Disk is the balance of a host's account of disk bytes. Everything fits on the zero value.
+type Disk struct {
+	IsKnown bool
+	// RoomBytes is the free space less what admitted jobs and planned copies have yet to store. It may be negative.
+	RoomBytes int64
+	// IdleRoomBytes is the room once those jobs have succeeded.
+	IdleRoomBytes int64
+	// ImageSpaceBytes is the free space plus the saved images of ranks.
+	ImageSpaceBytes int64
+	// ReserveBytes of the room are for the files and logs of running jobs.
+	ReserveBytes int64
+}
+
+// ImageSize is what one copy of a rank's image takes on a disk.
+type ImageSize struct {
+	Bytes int64
+	// ChangeBytes is what a cut adds until its commit.
+	ChangeBytes int64
+}
+
+// NewUnmeasuredSize returns the size of an image whose changes no cut has measured.
+func NewUnmeasuredSize(imageBytes int64) ImageSize {
+	return ImageSize{Bytes: imageBytes, ChangeBytes: imageBytes / 2}
+}
+
+// GetPeakBytes returns the size just before a commit.
+func (s ImageSize) GetPeakBytes() int64 { return s.Bytes + s.ChangeBytes }
+
+// EstimateImageBytes returns the size of the image of a rank that has only a memory limit. A disk below the documented
+// size lowers it, so that it keeps a job waiting only for the images of other jobs.
+func (d Disk) EstimateImageBytes(memoryBytes, hostMemoryBytes int64) int64 {
+	share := float64(d.ImageSpaceBytes) / imagesPerSlot / float64(max(hostMemoryBytes, 1))
+	return int64(float64(memoryBytes) * min(share, 1))
+}
+
+// DiskNeed is what the ranks of a Request need on their hosts' disks. The zero value is nothing.
+type DiskNeed struct {
+	// IsUnmeasured is set for a job without images.
+	IsUnmeasured bool
+	// Images is indexed by rank. Request.Holders says which hosts have the Bytes of each already.
+	Images []ImageSize
+	// GetCredit, unless it is nil, returns the bytes beyond a host's room that are the job's own.
+	GetCredit func(host string) int64
+}
+
+// DiskCharges yields the bytes that a job has yet to store on each host. It may be nil.
+type DiskCharges iter.Seq2[string, int64]
+
+func (r *Request) getRoom(host *Host) int64 {
+	if r.Disk.GetCredit == nil {
+		return max(host.Disk.RoomBytes, 0)
+	}
+	return max(host.Disk.RoomBytes+r.Disk.GetCredit(host.Name), 0)
+}
+
+func (r *Request) isHolder(rank int, host string) bool {
+	return rank < len(r.Holders) && slices.Contains(r.Holders[rank], host)
+}
+
+// computeRankBytes returns what the rank adds to the disk of host.
+func (r *Request) computeRankBytes(rank int, host *Host) int64 {
+	switch {
+	case r.Disk.IsUnmeasured:
+		return NewUnmeasuredSize(host.Disk.EstimateImageBytes(r.Demand.MemoryBytes, host.Capacity.MemoryBytes)).GetPeakBytes()
+	case len(r.Disk.Images) == 0:
+		return 0
+	case r.isHolder(rank, host.Name):
+		return r.Disk.Images[rank].ChangeBytes
+	}
+	return r.Disk.Images[rank].GetPeakBytes()
+}
+
+// diskSlots bounds the ranks of one request that each disk takes. What a rank needs depends on whether its host has its
+// image, so the first bounds are optimistic, and each placement that exceeds a disk's room lowers them.
+type diskSlots struct {
+	request *Request
+	// heldCounts and minImageBytes give the first bounds, and limits the later ones.
+	heldCounts    map[string]int
+	minImageBytes int64
+	limits        map[string]int
+}
+
+func newDiskSlots(request *Request) *diskSlots {
+	slots := &diskSlots{request: request}
+	if len(request.Disk.Images) > 0 {
+		slots.heldCounts, slots.minImageBytes = map[string]int{}, math.MaxInt64
+		for _, image := range request.Disk.Images {
+			slots.minImageBytes = min(slots.minImageBytes, image.GetPeakBytes())
+		}
+		for _, holders := range request.Holders {
+			for _, name := range holders {
+				slots.heldCounts[name]++
+			}
+		}
+	}
+	return slots
+}
+
+// count returns the bound for host.
+func (s *diskSlots) count(host *Host) int {
+	switch {
+	case !host.Disk.IsKnown:
+		return math.MaxInt32
+	case s.limits != nil:
+		return s.limits[host.Name]
+	case s.request.Disk.IsUnmeasured:
+		return countImages(s.request.getRoom(host), s.request.computeRankBytes(0, host))
+	}
+	return s.heldCounts[host.Name] + countImages(s.request.getRoom(host), s.minImageBytes)
+}
+
+func countImages(roomBytes, imageBytes int64) int {
+	if imageBytes <= 0 {
+		return math.MaxInt32
+	}
+	return int(min(roomBytes/imageBytes, math.MaxInt32))
+}
+
+// accept reports whether placement fits on the disks. If not, it lowers the bounds, and at least one below placement.
+func (s *diskSlots) accept(cluster *Cluster, placement []string) bool {
+	if len(s.request.Disk.Images) == 0 {
+		return true
+	}
+	usedBytes, fittingCounts, fits := map[string]int64{}, map[string]int{}, true
+	var maxDownloadBytes int64
+	// The ranks whose images are there get a host's room first.
+	for _, isHeld := range []bool{true, false} {
+		for rank, name := range placement {
+			if s.request.isHolder(rank, name) != isHeld {
+				continue
+			}
+			host := cluster.FindHost(name)
+			rankBytes := s.request.computeRankBytes(rank, host)
+			hasRoom := !host.Disk.IsKnown || usedBytes[name]+rankBytes <= s.request.getRoom(host)
+			if hasRoom {
+				usedBytes[name] += rankBytes
+				fittingCounts[name]++
+			}
+			if !isHeld || !hasRoom {
+				maxDownloadBytes = max(maxDownloadBytes, s.request.Disk.Images[rank].GetPeakBytes())
+			}
+			fits = fits && hasRoom
+		}
+	}
+	if fits {
+		return true
+	}
+	limits := make(map[string]int, len(cluster.hosts))
+	for index := range cluster.hosts {
+		host := &cluster.hosts[index]
+		limits[host.Name] = min(s.count(host), fittingCounts[host.Name]+countImages(s.request.getRoom(host)-usedBytes[host.Name], maxDownloadBytes))
+	}
+	s.limits = limits
+	return false
+}
+
+// hasRoomForCopies reports whether the disks together take the images of a new job twice. The copies
+// of any other job have their hosts already.
+func (c *Cluster) hasRoomForCopies(request *Request, placement []string) bool {
+	if !request.Disk.IsUnmeasured {
+		return true
+	}
+	var missingBytes int64
+	for rank, name := range placement {
+		missingBytes += 2 * request.computeRankBytes(rank, c.FindHost(name))
+	}
+	for index := 0; missingBytes > 0 && index < len(c.hosts); index++ {
+		if !c.hosts[index].Disk.IsKnown {
+			return true
+		}
+		missingBytes -= request.getRoom(&c.hosts[index])
+	}
+	return missingBytes <= 0
+}
+
+// ReserveDisks charges what the ranks of request need on the hosts of placement.
+func (c *Cluster) ReserveDisks(placement []string, request Request) {
+	neededBytes := map[*Host]int64{}
+	for rank, name := range placement {
+		if host := c.FindHost(name); host != nil {
+			neededBytes[host] += request.computeRankBytes(rank, host)
+		}
+	}
+	for host, byteCount := range neededBytes {
+		host.Disk.RoomBytes = min(host.Disk.RoomBytes, request.getRoom(host)-byteCount)
+	}
+}
+
+// ReservePlacement charges the slots and the disks of a placement of request.
+func (c *Cluster) ReservePlacement(placement []string, request Request) {
+	c.Reserve(placement, request.Demand)
+	c.ReserveDisks(placement, request)
+}
+
+// ReleaseJob returns what a job frees when it stops, which excludes its checkpoint.
+func (c *Cluster) ReleaseJob(hosts []string, demand Resources, charges DiskCharges) {
+	c.chargeJob(hosts, demand, charges, -1)
+}
+
+func (c *Cluster) chargeJob(hosts []string, demand Resources, charges DiskCharges, sign int) {
+	c.charge(hosts, demand, sign)
+	if charges == nil {
+		return
+	}
+	for name, byteCount := range charges {
+		if host := c.FindHost(name); host != nil {
+			host.Disk.RoomBytes -= int64(sign) * byteCount
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestPlacementFitsOnEveryDisk(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		hosts := make([]Host, rapid.IntRange(2, 8).Draw(t, "host count"))
+		drawName := func() string { return fmt.Sprint("host-", rapid.IntRange(0, len(hosts)).Draw(t, "host")) }
+		for index := range hosts {
+			slotCount := rapid.Int64Range(1, 4).Draw(t, "slots")
+			hosts[index] = Host{
+				Name: fmt.Sprint("host-", index), Capacity: Resources{CPUs: slotCount, MemoryBytes: slotCount},
+				Disk: Disk{IsKnown: true, RoomBytes: rapid.Int64Range(-10, 400).Draw(t, "room")},
+			}
+		}
+		request := Request{RankCount: rapid.IntRange(1, 10).Draw(t, "rank count"), Demand: unitDemand}
+		var maxPeakBytes int64 = 1
+		for range request.RankCount {
+			size := ImageSize{rapid.Int64Range(0, 100).Draw(t, "size"), rapid.Int64Range(0, 50).Draw(t, "changes")}
+			holders := []string{drawName(), drawName()}
+			request.Disk.Images, maxPeakBytes = append(request.Disk.Images, size), max(maxPeakBytes, size.GetPeakBytes())
+			request.PreviousHosts, request.Holders = append(request.PreviousHosts, holders[0]), append(request.Holders, holders)
+		}
+		cluster := NewCluster(hosts)
+		placement, err := cluster.Place(request)
+		var certainSlotCount int64
+		for _, host := range hosts {
+			certainSlotCount += min(host.Capacity.CPUs, max(host.Disk.RoomBytes, 0)/maxPeakBytes)
+		}
+		if err != nil && certainSlotCount >= int64(request.RankCount) {
+			t.Fatalf("Place failed with %v, although %d ranks of the largest size fit", err, certainSlotCount)
+		}
+		neededBytes := map[string]int64{}
+		for rank, name := range placement {
+			if neededBytes[name] += request.Disk.Images[rank].ChangeBytes; !request.isHolder(rank, name) {
+				neededBytes[name] += request.Disk.Images[rank].Bytes
+			}
+			if roomBytes := cluster.FindHost(name).Disk.RoomBytes; neededBytes[name] > max(roomBytes, 0) {
+				t.Fatalf("the placement %v needs %d bytes on %s, expected at most %d", placement, neededBytes[name], name, roomBytes)
+			}
+		}
+	})
+}
+
+func TestUrgentJobPreemptsForTheRoomOfItsVictimsChanges(t *testing.T) {
+	cluster, name := newUniformCluster(1, 1), formatHostName(0)
+	cluster.FindHost(name).Disk = Disk{IsKnown: true}
+	cluster.Reserve([]string{name}, unitDemand)
+	victim := PlacedJob{ID: "victim", Hosts: []string{name}, Demand: unitDemand, DiskCharges: func(yield func(string, int64) bool) { yield(name, 100) }}
+	for imageBytes, expected := range map[int64]bool{100: true, 101: false} {
+		request := Request{RankCount: 1, Demand: unitDemand, Disk: DiskNeed{Images: []ImageSize{{Bytes: imageBytes}}}}
+		if _, fits := NewPreemption(cluster, []PlacedJob{victim}).SelectVictims(request, VictimFilter{Precedence: Precedence{Priority: 1}}); fits != expected {
+			t.Errorf("the preemption for an image of %d bytes reports %t, expected %t", imageBytes, fits, expected)
+		}
+	}
+}
