@@ -41,7 +41,7 @@ func BuildApplyOptions(job *gangpb.Job, directory string) transfer.ApplyOptions 
 		IsOwner:          int(job.GetOwner().GetUid()) == os.Geteuid() && int(job.GetOwner().GetGid()) == os.Getegid(),
 	}
 	if isSameDirectory(directory, cmp.Or(job.GetSpec().GetOutputDirectory(), job.GetSpec().GetWorkingDirectory())) {
-		options.Roots = ListRoots(job.GetSpec())
+		options.Roots, options.PreviousOutput = ListRoots(job.GetSpec()), classifyPreviousOutput(job)
 	}
 	options.HasLiveWorkingDirectory, options.OutputOnlyPaths = job.GetSpec().GetHasLiveWorkingDirectory(), job.GetSpec().GetOutputOnlyPaths()
 	// A resume goes back behind an output, and behind the checkpoints that follow a kill at the memory limit.
@@ -60,6 +60,16 @@ func BuildApplyOptions(job *gangpb.Job, directory string) transfer.ApplyOptions 
 		options.KeepsOutputAfter = job.GetCheckpoint().GetCutTime().AsTime()
 	}
 	return options
+}
+
+func classifyPreviousOutput(job *gangpb.Job) transfer.PreviousOutput {
+	switch isFetched := job.GetState().IsFinal() && !job.GetHasUnfetchedOutput(); {
+	case isFetched && job.IsDelivered():
+		return transfer.PreviousOutputComplete
+	case isFetched || job.IsDelivered():
+		return transfer.PreviousOutputPossible
+	}
+	return transfer.PreviousOutputNone
 }
 
 func isSameDirectory(first, second string) bool {

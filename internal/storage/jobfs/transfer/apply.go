@@ -110,7 +110,21 @@ type ApplyOptions struct {
 	// IsOwner means that this process has the job's user and group ID, so files may keep their set-ID bits.
 	IsOwner      bool
 	LaterChanges LaterChanges
+	// PreviousOutput stands in for the record, which the final transfer deletes.
+	PreviousOutput PreviousOutput
 }
+
+// PreviousOutput is what the cluster knows of earlier transfers of an ended job's last state to the same directory.
+type PreviousOutput int
+
+// The values of PreviousOutput.
+const (
+	PreviousOutputNone PreviousOutput = iota
+	// PreviousOutputPossible means that a transfer has ended, but may have been partial or to another directory.
+	PreviousOutputPossible
+	// PreviousOutputComplete means that every change has been applied, so none is applied to a live base again. Missing files are written.
+	PreviousOutputComplete
+)
 
 func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options ApplyOptions) (_ Summary, err error) {
 	a := &applier{
@@ -118,7 +132,7 @@ func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options App
 		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, isLinkTarget: map[string]bool{}, inputLinks: map[string]origin{}, attachedRoots: map[string]bool{},
 		finalModes: map[string]fs.FileMode{}, finalTimes: map[string]int64{}, unsyncedPaths: map[string]bool{}, stagedPaths: map[string]string{}, buffer: make([]byte, digestBufferBytes),
 	}
-	a.supersededVersions = map[string][]*jobfspb.Entry{}
+	a.supersededVersions, a.statusesBeforeAppend = map[string][]*jobfspb.Entry{}, map[fileIdentity]fs.FileInfo{}
 	for _, version := range changes.Superseded {
 		a.supersededVersions[string(version.GetPath())] = append(a.supersededVersions[string(version.GetPath())], version)
 	}
@@ -169,6 +183,10 @@ type applier struct {
 	// stagedPaths maps the local path of each of those to its temporary path.
 	stagedPaths map[string]string
 	inputMove   inputMove
+	// unlinkedFiles has the stagedEntry.unlinkedFile of all entries.
+	unlinkedFiles []*os.File
+	// statusesBeforeAppend has the files with several hard links to which this transfer has appended.
+	statusesBeforeAppend map[fileIdentity]fs.FileInfo
 	// keepsInputs is set if the record could not be saved.
 	keepsInputs bool
 	// unsyncedPaths has the local paths whose entries or attributes changed since the last syncChanges.
@@ -182,6 +200,9 @@ type applier struct {
 func (a *applier) finishTransfer(err error) error {
 	for _, temporaryPath := range a.temporaryPaths {
 		_ = a.root.Remove(temporaryPath)
+	}
+	for _, file := range a.unlinkedFiles {
+		_ = file.Close()
 	}
 	for localPath, modificationTime := range a.finalTimes {
 		if a.lease.checkValidity() == nil {
@@ -224,6 +245,7 @@ func (a *applier) applyStream() error {
 	a.mergeLaterChanges()
 	a.dropProtectedRemovals()
 	a.forgetUndoneRemovals()
+	a.forgetEndedTails()
 	if err := a.recordIntent(); err != nil {
 		return err
 	}
@@ -305,11 +327,13 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	if keepsExisting {
 		return a.discardContents(entry)
 	}
-	if isWritten, err := a.appendEntry(entry, localPath, existing); isWritten {
+	isAppend := a.mayAppend(entry, localPath, existing)
+	if isAppend && (existing != nil || entry.GetAppendOffset() > 0 || a.hasDeliveredTail(entry)) {
+		staged, err := a.stageTail(entry, localPath)
 		if err != nil {
 			return err
 		}
-		return a.setAppendedMode(entry, localPath)
+		return a.addStagedEntry(staged)
 	}
 	temporaryPath, err := a.lease.newTemporaryPath(path.Dir(localPath))
 	if err != nil {
@@ -350,14 +374,7 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 		a.setGroup(temporaryPath, entry)
 		_ = a.root.setModificationTime(temporaryPath, entry.ModificationTime) // Not every file system has times for links.
 	}
-	staged := stagedEntry{entry, temporaryPath, localPath, isInputLink}
-	if !a.changes.IsOrdered {
-		return a.installStagedEntry(staged)
-	}
-	if a.stagedEntries = append(a.stagedEntries, staged); isInputLink {
-		a.inputLinks[localPath] = originUnknown
-	}
-	return nil
+	return a.addStagedEntry(stagedEntry{entry: entry, temporaryPath: temporaryPath, localPath: localPath, isInputLink: isInputLink, isAppend: isAppend, isWholeFile: isAppend})
 }
 
 // linkInput reports whether it has made temporaryPath a hard link of input, which may be nil.

@@ -1,57 +1,34 @@
 package transfer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
-	"strings"
-	"syscall"
+	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/retry"
-	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
 // What a job has appended to a file of a live base, its tail, is appended to the current file, to which other jobs may have appended
-// too. The file has a record for each job, so that a repeated or later transfer adds only what is missing.
+// too. The file has a record for each job, so that a repeated or later transfer adds only what is missing. The outputRecord has the
+// length too, for a file that someone has since taken away. A tail is staged like any other entry, and has its position in the order.
 
 const (
-	appendAttributePrefix = "user.gang.append."
-	maxAppendRecordBytes  = 192
-	// appendRecordLifetime is the age at which another job's record may make room for a new one.
-	appendRecordLifetime = 30 * 24 * time.Hour
 	// appendLockTimeout bounds the wait for a transfer that is paused, or for a program that keeps the file locked.
 	appendLockTimeout    = 30 * time.Second
 	appendLockPollPeriod = 5 * time.Millisecond
+	appendOpenFlags      = os.O_RDWR | os.O_APPEND | unix.O_NOFOLLOW | unix.O_NONBLOCK
 )
 
-// appendRecord says that the file has the tail up to runStart somewhere, and the following runLength bytes at runOffset.
-type appendRecord struct {
-	inode                          uint64
-	unixTime                       int64
-	runStart, runLength, runOffset int64
-	// These are the hashes of the tail up to the start and the end of the run.
-	startHash, endHash uint64
-	// isComplete is false while the run is written.
-	isComplete bool
-	// tailStart is the Entry.TailStart of the tail. previousHash is that of the whole tail before it.
-	tailStart, previousHash uint64
-}
-
-const appendRecordFormat = "%x %x %x %x %x %x %x %t %x %x"
-
-func parseAppendRecord(text string) (r appendRecord, isValid bool) {
-	_, err := fmt.Sscanf(text, appendRecordFormat, &r.inode, &r.unixTime, &r.runStart, &r.runLength, &r.runOffset, &r.startHash, &r.endHash, &r.isComplete, &r.tailStart, &r.previousHash)
-	return r, err == nil && min(r.runStart, r.runLength, r.runOffset) >= 0
-}
+// nonAtomicAppendTypes are the file systems whose clients implement O_APPEND by a write at the size that they have last seen.
+var nonAtomicAppendTypes = []uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.AFS_FS_MAGIC}
 
 // appendTarget is an open file that receives a tail.
 type appendTarget struct {
@@ -60,295 +37,183 @@ type appendTarget struct {
 	localPath string
 }
 
-func (t appendTarget) getAttributeName() string {
-	return fmt.Sprintf("%s%016x", appendAttributePrefix, xxh3.HashString(t.changes.InputID))
+func getFileIdentity(info fs.FileInfo) fileIdentity {
+	return fileIdentity{getStatus(info).Dev, getStatus(info).Ino}
 }
 
-// getLinkPath returns the symbolic link that holds the record if an extended attribute cannot.
-func (t appendTarget) getLinkPath() string {
-	return path.Join(path.Dir(t.localPath), fmt.Sprintf("%sappend-%016x", dirformat.RecordPrefix, xxh3.HashString(t.changes.InputID+"/"+path.Base(t.localPath))))
-}
-
-// readLinkRecord returns fs.ErrNotExist for another user's link too.
-func (t appendTarget) readLinkRecord() (string, error) {
-	if info, err := t.root.Lstat(t.getLinkPath()); err != nil || !t.lease.private.isOwn(info) {
-		return "", fs.ErrNotExist
+// mayAppend reports whether the tail of entry is appended at localPath. Otherwise the job's whole file replaces existing, which may be nil.
+func (a *applier) mayAppend(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) bool {
+	if entry.AppendOffset == nil || entry.GetAppendOffset() > entry.Size || !HasContents(entry) || localPath != string(entry.Path) || !a.isAtTruePath(localPath) {
+		return false
 	}
-	return t.root.Readlink(t.getLinkPath())
+	if existing == nil {
+		// Only a file that someone else has taken away begins anew.
+		isRemovedByTransfer := len(a.listDisplacedVersions(localPath)) > 0 && a.record.tails[localPath] == nil
+		return a.options.PreviousOutput != PreviousOutputComplete && (entry.GetAppendOffset() == 0 || !isRemovedByTransfer)
+	}
+	if !existing.Mode().IsRegular() || a.root.useDescriptor(localPath, appendOpenFlags, func(int) error { return nil }) != nil {
+		return false
+	}
+	// Without a record, an earlier transfer has written the whole file.
+	_, hasRecord := appendTarget{applier: a, localPath: localPath}.loadRecord(getStatus(existing).Ino)
+	return hasRecord || !a.readOrigin(localPath, existing).isOutput()
 }
 
-func (t appendTarget) loadRecord(inode uint64) (appendRecord, bool) {
-	text, err := t.readLinkRecord()
-	if record, isValid := parseAppendRecord(text); err == nil && isValid && record.inode == inode {
-		return record, true
+// stageTail receives the tail of entry, after a hole.
+func (a *applier) stageTail(entry *jobfspb.Entry, localPath string) (staged stagedEntry, err error) {
+	staged = stagedEntry{entry: entry, localPath: localPath, isAppend: true}
+	if staged.temporaryPath, err = a.lease.newTemporaryPath(path.Dir(localPath)); err != nil {
+		return staged, err
 	}
-	value, _ := t.root.getAttribute(t.localPath, t.getAttributeName(), maxAppendRecordBytes)
-	record, isValid := parseAppendRecord(string(value))
-	return record, isValid
-}
-
-func (t appendTarget) saveRecord(r appendRecord) error {
-	text := fmt.Sprintf(appendRecordFormat, r.inode, time.Now().Unix(), r.runStart, r.runLength, r.runOffset, r.startHash, r.endHash, r.isComplete, r.tailStart, r.previousHash)
-	if _, err := t.readLinkRecord(); err != nil {
-		setAttribute := func() bool { return unix.Fsetxattr(int(t.file.Fd()), t.getAttributeName(), []byte(text), 0) == nil }
-		if setAttribute() || t.removeExpiredRecords() && setAttribute() {
-			return t.lease.runLongCall(t.file.Sync)
-		}
+	file, err := a.root.OpenFile(staged.temporaryPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		defer func() { err = errors.Join(err, a.lease.runLongCall(file.Close)) }()
+		a.temporaryPaths = append(a.temporaryPaths, staged.temporaryPath)
+	} else if file, err = os.CreateTemp("", "gang-append-"); err == nil { // The user may write the file, and not its directory.
+		staged.unlinkedFile, a.unlinkedFiles = file, append(a.unlinkedFiles, file)
+		err = os.Remove(file.Name())
 	}
-	temporaryPath, err := t.lease.newTemporaryPath(path.Dir(t.localPath))
 	if err != nil {
+		return staged, err
+	}
+	err = a.stream.ReadContents(entry, func(data []byte, offset uint64) (err error) {
+		if offset+uint64(len(data)) > entry.GetAppendOffset() {
+			_, err = file.WriteAt(data, int64(offset))
+		}
 		return err
-	}
-	if err := t.root.Symlink(text, temporaryPath); err != nil {
-		return err
-	}
-	if err := t.root.Rename(temporaryPath, t.getLinkPath()); err != nil {
-		return errors.Join(err, t.root.Remove(temporaryPath))
-	}
-	return t.lease.runLongCall(func() error { return t.root.syncDirectory(path.Dir(t.localPath)) })
+	})
+	return staged, errors.Join(err, a.lease.runLongCall(func() error { return file.Truncate(int64(entry.Size)) }))
 }
 
-func (t appendTarget) removeExpiredRecords() (hasRemoved bool) {
-	names := make([]byte, maxAttributeBytes)
-	length, _ := unix.Flistxattr(int(t.file.Fd()), names)
-	for name := range strings.SplitSeq(string(names[:max(length, 0)]), "\x00") {
-		if !strings.HasPrefix(name, appendAttributePrefix) {
-			continue
-		}
-		value, _ := t.root.getAttribute(t.localPath, name, maxAppendRecordBytes)
-		if record, _ := parseAppendRecord(string(value)); time.Since(time.Unix(record.unixTime, 0)) > appendRecordLifetime {
-			hasRemoved = unix.Fremovexattr(int(t.file.Fd()), name) == nil || hasRemoved
-		}
-	}
-	return hasRemoved
-}
-
-// lockFile orders the transfers of different jobs. O_APPEND keeps their data apart without it.
-func (t appendTarget) lockFile() error {
-	for deadline := time.Now().Add(appendLockTimeout); errors.Is(unix.Flock(int(t.file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) && time.Now().Before(deadline); {
-		t.lease.onProgress()
-		if err := retry.Sleep(t.stream.ctx, appendLockPollPeriod); err != nil {
+// installTail appends a staged tail to whichever file has its path.
+func (a *applier) installTail(staged stagedEntry) (err error) {
+	entry, source := staged.entry, staged.unlinkedFile
+	if source == nil {
+		if source, err = a.root.Open(staged.temporaryPath); err != nil {
 			return err
 		}
+		defer source.Close()
 	}
-	return nil
-}
-
-// appendEntry writes an entry that has an AppendOffset. isWritten is false, and nothing is read from the stream, if the entry must replace existing instead.
-func (a *applier) appendEntry(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) (isWritten bool, err error) {
-	if entry.AppendOffset == nil || entry.GetAppendOffset() > entry.Size || !HasContents(entry) || localPath != string(entry.Path) || !a.isAtTruePath(localPath) {
-		return false, nil
-	}
-	if existing == nil && entry.GetAppendOffset() == 0 {
-		if existing, err = a.createAppendTarget(entry, localPath); err != nil {
-			return true, err
+	tail := io.NewSectionReader(source, int64(entry.GetAppendOffset()), int64(entry.Size-entry.GetAppendOffset()))
+	for err = errVersionChanged; errors.Is(err, errVersionChanged) && a.stream.ctx.Err() == nil; {
+		var file *os.File
+		switch file, err = a.root.OpenFile(staged.localPath, appendOpenFlags, 0); {
+		case err == nil:
+			err = errors.Join(appendTarget{a, file, staged.localPath}.lockAndAppend(entry, tail), file.Close())
+		case !errors.Is(err, fs.ErrNotExist):
+		case staged.isWholeFile:
+			err = appendTarget{a, source, staged.localPath}.installWholeFile(staged, tail)
+		case tail.Size() > 0 && a.findDeliveredLength(entry, tail) == tail.Size():
+			return nil
+		default:
+			err = a.createAppendTarget(entry, staged.localPath)
 		}
 	}
-	if existing == nil || !existing.Mode().IsRegular() {
-		return false, nil
-	}
-	file, err := a.root.OpenFile(localPath, os.O_RDWR|os.O_APPEND|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return false, nil //nolint:nilerr // The replacement reports what matters.
+		return err
 	}
-	defer file.Close()
-	target, inode := appendTarget{a, file, localPath}, existing.Sys().(*syscall.Stat_t).Ino
-	if _, hasRecord := target.loadRecord(inode); !hasRecord && a.readOrigin(localPath, existing).isOutput() {
-		return false, nil // An earlier transfer has written the whole file.
-	}
-	tail, err := a.receiveTail(entry, localPath)
-	if err != nil {
-		return true, err
-	}
-	defer tail.Close()
-	if err := target.lockFile(); err != nil {
-		return true, err
-	}
-	return true, target.appendTail(entry, io.NewSectionReader(tail, int64(entry.GetAppendOffset()), int64(entry.Size-entry.GetAppendOffset())), inode)
+	return a.setAppendedMode(entry, staged.localPath)
 }
 
-// createAppendTarget creates the empty file to which the job appended first, unless another job just has.
-func (a *applier) createAppendTarget(entry *jobfspb.Entry, localPath string) (fs.FileInfo, error) {
+// installWholeFile gives t.file, which the job has created by appending, its name. It returns errVersionChanged if that is taken.
+func (t appendTarget) installWholeFile(staged stagedEntry, tail *io.SectionReader) error {
+	info, err := t.file.Stat()
+	if err != nil {
+		return err
+	}
+	record := appendRecord{inode: getStatus(info).Ino, runLength: tail.Size(), startHash: hashPrefix(tail, 0), endHash: hashPrefix(tail, tail.Size()), tailStart: staged.entry.TailStart}
+	// A record in a link would outlast a file that never gets its name, and match the next one with that inode number.
+	pending := record
+	record.isComplete = true
+	t.markPath(staged.temporaryPath, t.localPath, originCreated)
+	hasAttribute := t.setRecordAttribute(record)
+	if err = errors.Join(t.lease.runLongCall(t.file.Sync), t.lease.checkValidity()); err == nil && !hasAttribute {
+		err = t.saveRecord(pending)
+	}
+	if err == nil {
+		err = t.root.renameExclusively(staged.temporaryPath, t.localPath)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return errVersionChanged
+	} else if err != nil {
+		return err
+	}
+	t.summary.WrittenFileCount++
+	if t.recordDeliveredLength(staged.entry, tail, tail.Size()); hasAttribute {
+		return nil
+	}
+	return t.saveRecord(record)
+}
+
+// createAppendTarget creates an empty file. It returns errVersionChanged once the path has one.
+func (a *applier) createAppendTarget(entry *jobfspb.Entry, localPath string) error {
 	if err := a.lease.checkValidity(); err != nil {
-		return nil, err
+		return err
 	}
 	file, err := a.root.OpenFile(localPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, a.getPermissions(entry.Mode).Perm())
 	if err == nil {
 		a.setGroup(localPath, entry)
 		err = errors.Join(file.Chmod(a.getPermissions(entry.Mode)), file.Close())
+	} else if info, _ := a.root.Lstat(localPath); info != nil && !info.Mode().IsRegular() {
+		return err
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
+		return err
 	}
-	return a.root.Lstat(localPath)
+	return errVersionChanged
 }
 
-// receiveTail returns an unlinked file that has the tail of entry, after a hole.
-func (a *applier) receiveTail(entry *jobfspb.Entry, localPath string) (*os.File, error) {
-	temporaryPath, err := a.lease.newTemporaryPath(path.Dir(localPath))
-	if err != nil {
-		return nil, err
+func (t appendTarget) lockAndAppend(entry *jobfspb.Entry, tail *io.SectionReader) error {
+	var fileSystem unix.Statfs_t
+	if err := unix.Fstatfs(int(t.file.Fd()), &fileSystem); err != nil {
+		return os.NewSyscallError("fstatfs", err)
 	}
-	file, err := a.root.OpenFile(temporaryPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-	if err == nil {
-		err = a.root.Remove(temporaryPath)
-	} else if file, err = os.CreateTemp("", "gang-append-"); err == nil { // The user may write the file, and not its directory.
-		err = os.Remove(file.Name())
-	} else {
-		return nil, err
+	if err := t.lockFile(appendLockTimeout, uint32(fileSystem.Type)); err != nil {
+		return err
 	}
-	if err == nil {
-		err = a.stream.ReadContents(entry, func(data []byte, offset uint64) (err error) {
-			if offset+uint64(len(data)) > entry.GetAppendOffset() {
-				_, err = file.WriteAt(data, int64(offset))
-			}
-			return err
-		})
-	}
-	if err = errors.Join(err, file.Truncate(int64(entry.Size))); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-func hashPrefix(tail *io.SectionReader, length int64) uint64 {
-	hasher := xxh3.New()
-	if count, _ := io.Copy(hasher, io.NewSectionReader(tail, 0, length)); count < length {
-		return 0
-	}
-	return hasher.Sum64()
-}
-
-// countCommonBytes returns the length of the longest common prefix.
-func countCommonBytes(first, second io.Reader) (count int64) {
-	for buffers := [2][]byte{make([]byte, 64<<10), make([]byte, 64<<10)}; ; {
-		firstLength, _ := io.ReadFull(first, buffers[0])
-		secondLength, _ := io.ReadFull(second, buffers[1])
-		if length := min(firstLength, secondLength); length < len(buffers[0]) || !bytes.Equal(buffers[0], buffers[1]) {
-			for index := 0; index < length && buffers[0][index] == buffers[1][index]; index++ {
-				count++
-			}
-			return count
-		}
-		count += int64(len(buffers[0]))
-	}
-}
-
-// hasWholeRun reports whether the run of record is in the file, although the record may not say so. head is the tail up to the start of the run.
-func (t appendTarget) hasWholeRun(record appendRecord, head io.Reader) bool {
-	hasher := xxh3.New()
-	_, err := io.Copy(hasher, io.MultiReader(head, io.NewSectionReader(t.file, record.runOffset, record.runLength)))
-	return err == nil && hasher.Sum64() == record.endHash
-}
-
-// reconcileRecord returns the record of the part of tail that the file has. It takes back what a rolled-back run appended, if nothing follows it.
-func (t appendTarget) reconcileRecord(record appendRecord, tail *io.SectionReader, size int64) (appendRecord, error) {
-	if record.isComplete && hashPrefix(tail, record.runStart+record.runLength) == record.endHash {
-		return record, nil
-	}
-	keptRun, isUndone := record, hashPrefix(tail, record.runStart+record.runLength) != record.endHash
-	if hashPrefix(tail, record.runStart) != record.startHash {
-		keptRun = appendRecord{inode: record.inode, tailStart: record.tailStart, previousHash: record.previousHash}
-	} else {
-		keptRun.runLength = countCommonBytes(io.NewSectionReader(t.file, record.runOffset, record.runLength), io.NewSectionReader(tail, record.runStart, tail.Size()))
-		hasWholeRun := record.isComplete || isUndone && t.hasWholeRun(record, io.NewSectionReader(tail, 0, record.runStart))
-		if !hasWholeRun && (!isUndone || size <= record.runOffset+keptRun.runLength) {
-			return keptRun, nil
-		}
-		if hasWholeRun && size == record.runOffset+record.runLength {
-			if err := t.lease.checkValidity(); err != nil {
-				return record, err
-			}
-			return keptRun, t.file.Truncate(keptRun.runOffset + keptRun.runLength)
-		}
-	}
-	t.addRollbackConflict()
-	return keptRun, nil
-}
-
-// alignTail returns the record for the tail of entry, and the part of tail that it covers. isNew means that the file has none of that part.
-// A job begins a new tail when it appends to a file again after it has read what others appended.
-func (t appendTarget) alignTail(entry *jobfspb.Entry, tail *io.SectionReader, inode uint64) (record appendRecord, part *io.SectionReader, isNew bool) {
-	record, hasRecord := t.loadRecord(inode)
-	switch skippedLength := int64(record.tailStart - entry.TailStart); {
-	case !hasRecord:
-		return appendRecord{tailStart: entry.TailStart}, tail, true
-	case skippedLength < 0:
-		return appendRecord{tailStart: entry.TailStart, previousHash: record.endHash}, tail, true
-	case skippedLength == 0:
-		return record, tail, false
-	case hashPrefix(tail, skippedLength) == record.previousHash:
-		// The job was resumed before the record's tail began, and continues the previous one, which the file has.
-		return record, io.NewSectionReader(tail, skippedLength, tail.Size()-skippedLength), false
-	}
-	t.addRollbackConflict()
-	return appendRecord{tailStart: entry.TailStart}, tail, true
-}
-
-func (t appendTarget) addRollbackConflict() {
-	t.addConflict(fmt.Sprintf("%q still has what the job appended before it was rolled back, because others have appended since", t.localPath))
-}
-
-func (t appendTarget) appendTail(entry *jobfspb.Entry, tail *io.SectionReader, inode uint64) error {
-	getSize := func() (int64, error) { return t.file.Seek(0, io.SeekEnd) }
-	record, tail, isNew := t.alignTail(entry, tail, inode)
-	size, err := getSize()
-	if err == nil && !isNew {
-		record, err = t.reconcileRecord(record, tail, size)
-	}
-	if err == nil {
-		size, err = getSize()
-	}
+	info, err := t.checkPath()
 	if err != nil {
 		return err
 	}
-	doneLength := record.runStart + record.runLength
-	if doneLength < tail.Size() && (size != record.runOffset+record.runLength || doneLength == 0) {
-		record.runStart, record.runOffset = doneLength, size
+	if !info.Mode().IsRegular() {
+		return fmt.Errorf("it has become a file with mode %v", info.Mode())
 	}
-	record.inode, record.runLength, record.isComplete = inode, tail.Size()-record.runStart, false
-	record.startHash, record.endHash = hashPrefix(tail, record.runStart), hashPrefix(tail, tail.Size())
-	if doneLength < tail.Size() {
-		if err := errors.Join(t.lease.checkValidity(), t.saveRecord(record)); err != nil {
-			return err
-		}
-		if err := t.copyTail(io.NewSectionReader(tail, doneLength, tail.Size()-doneLength)); err != nil {
-			return err
-		}
-		t.summary.WrittenFileCount++
-		t.summary.WrittenBytes += uint64(tail.Size() - doneLength)
+	if getStatus(info).Nlink > 1 {
+		t.statusesBeforeAppend[getFileIdentity(info)] = info
 	}
-	record.isComplete = true
-	if err := t.saveRecord(record); err != nil {
-		return err
-	}
-	// A file that equals the job's is its output, as if it had been replaced.
-	if size, _ = getSize(); uint64(size) == entry.Size && record.runStart == 0 && uint64(record.runOffset) == entry.GetAppendOffset() {
-		_ = t.root.setModificationTime(t.localPath, entry.ModificationTime) // Only the file's owner may.
-		kind := originCreated
-		if entry.ReplacedInput != nil {
-			kind = originReplacedInput
-		}
-		t.markPath(t.localPath, t.localPath, kind)
-	}
-	return nil
+	return t.appendTail(entry, tail, getStatus(info).Ino)
 }
 
-func (t appendTarget) copyTail(rest io.Reader) error {
-	for {
-		length, err := io.ReadFull(rest, t.buffer)
-		if length == 0 {
-			if errors.Is(err, io.EOF) {
-				err = t.lease.runLongCall(t.file.Sync)
+// lockFile orders the transfers of different jobs. It does without the lock only where O_APPEND keeps their data apart.
+func (t appendTarget) lockFile(timeout time.Duration, fileSystemType uint32) error {
+	for deadline := time.Now().Add(timeout); ; {
+		err := unix.Flock(int(t.file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) || !time.Now().Before(deadline) {
+			if err != nil && slices.Contains(nonAtomicAppendTypes, fileSystemType) {
+				return fmt.Errorf("get its lock within %v, without which appends overwrite each other on this file system: %w", timeout, err)
 			}
-			return err
-		}
-		if err := t.lease.checkValidity(); err != nil {
-			return err
-		}
-		if _, err := t.file.Write(t.buffer[:length]); err != nil {
-			return err
+			return nil
 		}
 		t.lease.onProgress()
+		if err := retry.Sleep(t.stream.ctx, appendLockPollPeriod); err != nil {
+			return err
+		}
 	}
+}
+
+// checkPath returns the status of the file, or errVersionChanged if its path no longer leads to it. Unlike stat, open does not trust the cache of NFS.
+func (t appendTarget) checkPath() (fs.FileInfo, error) {
+	current, err := t.root.OpenFile(t.localPath, unix.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESTALE) {
+		return nil, errVersionChanged
+	} else if err != nil {
+		return nil, err
+	}
+	defer current.Close()
+	actual, actualErr := current.Stat()
+	expected, expectedErr := t.file.Stat()
+	if errors.Is(expectedErr, unix.ESTALE) || actualErr == nil && expectedErr == nil && !os.SameFile(actual, expected) {
+		return nil, errVersionChanged
+	}
+	return actual, errors.Join(actualErr, expectedErr)
 }

@@ -18,6 +18,11 @@ func (a *applier) planAppend(entry *jobfspb.Entry, existing fs.FileInfo) {
 		return
 	}
 	name, kind := string(entry.Path), originReplacedInput
+	if !a.mayAppend(entry, name, existing) {
+		delete(a.record.tails, name)
+	} else if a.record.tails[name] == nil {
+		a.record.tails[name] = &jobfspb.OutputRecord_Tail{LocalPath: entry.Path}
+	}
 	if entry.ReplacedInput == nil {
 		// An empty file that someone else has created is not the job's to remove.
 		if kind = originCreated; existing != nil && !a.readOrigin(name, existing).isOutput() {
@@ -25,6 +30,17 @@ func (a *applier) planAppend(entry *jobfspb.Entry, existing fs.FileInfo) {
 		}
 	}
 	a.record.appends[name] = &jobfspb.OutputRecord_Mark{Version: &jobfspb.Entry{Path: entry.Path, AppendOffset: entry.AppendOffset}, Origin: uint32(kind)}
+}
+
+// forgetEndedTails precedes the saving of the record, because the transfer may replace or remove those files.
+func (a *applier) forgetEndedTails() {
+	tails := a.record.tails
+	a.record.tails = map[string]*jobfspb.OutputRecord_Tail{}
+	for _, entry := range a.changes.Entries {
+		if name := string(entry.Path); entry.AppendOffset != nil && tails[name] != nil {
+			a.record.tails[name] = tails[name]
+		}
+	}
 }
 
 // markInterruptedAppends marks the files to which nobody but an interrupted transfer has appended.
@@ -59,7 +75,7 @@ func (a *applier) hasOnlyOwnAppends(localPath string, info fs.FileInfo, appendOf
 		return false
 	}
 	defer target.file.Close()
-	return info.Size() == appendOffset || info.Size() == appendOffset+record.runLength && target.hasWholeRun(record, strings.NewReader(""))
+	return info.Size() == appendOffset+max(record.syncedLength, 0) && !record.isComplete || info.Size() == appendOffset || info.Size() == appendOffset+record.runLength && target.hasWholeRun(record, strings.NewReader(""))
 }
 
 // setAppendedMode follows an append, which keeps the file's mode. That mode is outdated if an earlier transfer has set it.

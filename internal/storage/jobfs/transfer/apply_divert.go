@@ -30,6 +30,8 @@ func (a *applier) selectLocalPath(entry *jobfspb.Entry) (string, fs.FileInfo, er
 			return "", nil, err
 		case a.isWritten[localPath] || existing != nil && existing.IsDir() != isDirectory:
 			localPath += divertedSuffix
+		case existing != nil && a.lease.isFenced() && a.mayAppend(entry, localPath, existing) && (a.root.supportsAttributes(localPath) || !a.isUnwritable(parent)):
+			return localPath, existing, nil // An append changes no entry of the directory, unless its record needs one.
 		case (existing == nil || !isDirectory) && a.isUnwritable(path.Dir(localPath)):
 			if parent, err = a.divertDirectory(path.Dir(localPath)); err != nil {
 				return "", nil, err

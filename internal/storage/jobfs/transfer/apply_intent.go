@@ -93,14 +93,13 @@ func (a *applier) listEarlierLinks() []*jobfspb.Entry {
 // completeRecord follows a transfer, which isComplete if it had no error. Displaced inputs stay in the record
 // until the final output, because a repeated transfer displaces nothing again.
 func (a *applier) completeRecord(isComplete bool) {
-	// After an error, the record of recordIntent stays.
-	if !a.options.IsFinal {
-		if isComplete {
-			clear(a.record.appends)
-		}
-		_ = a.lease.saveRecord(a.record)
-	} else if isComplete {
+	if a.options.IsFinal && isComplete {
 		a.removeOriginals()
 		_ = a.lease.deleteRecord(a.record)
+		return
 	}
+	if isComplete {
+		clear(a.record.appends)
+	}
+	_ = a.lease.saveRecord(a.record) // The record of recordIntent stays otherwise.
 }

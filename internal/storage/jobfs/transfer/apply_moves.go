@@ -56,6 +56,12 @@ func (r *outputRecord) followMoves(moves []*jobfspb.DirectoryMove) {
 			r.appends[newPath].Version.Path = []byte(newPath)
 		}
 	}
+	for oldPath, tail := range maps.Clone(r.tails) {
+		for _, newPath := range listNewPaths(oldPath) {
+			r.tails[newPath] = proto.CloneOf(tail)
+			r.tails[newPath].LocalPath = []byte(newPath)
+		}
+	}
 	for oldPath, updates := range maps.Clone(r.updates) {
 		for _, newPath := range listNewPaths(oldPath) {
 			for _, update := range updates {
@@ -93,4 +99,14 @@ func (a *applier) markMovedOutput(localPath string, moves []*jobfspb.DirectoryMo
 		}
 	}
 	return nil
+}
+
+// listDisplacedVersions returns the inputs at localPath, or at its paths before the job's moves, that earlier transfers may have displaced.
+func (a *applier) listDisplacedVersions(localPath string) (inputs []*jobfspb.Entry) {
+	for _, jobPath := range dirformat.ListFormerPaths(a.changes.DirectoryMoves, getJobPath(localPath)) {
+		if input := a.record.displacedInputs[getUndivertedPath(jobPath)]; input != nil {
+			inputs = append(inputs, input)
+		}
+	}
+	return inputs
 }

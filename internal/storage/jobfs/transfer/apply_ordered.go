@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
@@ -11,6 +12,21 @@ type stagedEntry struct {
 	entry                    *jobfspb.Entry
 	temporaryPath, localPath string
 	isInputLink              bool
+	// isAppend means that the entry's tail is appended. Unless isWholeFile is set, the temporary file has only that.
+	isAppend, isWholeFile bool
+	// unlinkedFile, unless it is nil, stands for temporaryPath, which could not be created.
+	unlinkedFile *os.File
+}
+
+// addStagedEntry installs staged at once, unless the stream is ordered.
+func (a *applier) addStagedEntry(staged stagedEntry) error {
+	if !a.changes.IsOrdered {
+		return a.installStagedEntry(staged)
+	}
+	if a.stagedEntries = append(a.stagedEntries, staged); staged.isInputLink {
+		a.inputLinks[staged.localPath] = originUnknown
+	}
+	return nil
 }
 
 // installStagedEntries gives the entries of an ordered stream their names, one directly after the other, once all are durable.
@@ -31,7 +47,9 @@ func (a *applier) installStagedEntries() error {
 }
 
 func (a *applier) installStagedEntry(staged stagedEntry) error {
-	if staged.entry.IsLog {
+	if staged.isAppend {
+		return a.installTail(staged)
+	} else if staged.entry.IsLog {
 		return a.installLog(staged)
 	}
 	return a.replaceByStagedEntry(staged)

@@ -212,6 +212,9 @@ func (a *applier) resemblesInput(input *jobfspb.Entry, localPath string, info fs
 	case dirformat.IsPipe(input.Mode):
 		return info.Mode().Type() == fs.ModeNamedPipe
 	}
+	if previous := a.statusesBeforeAppend[getFileIdentity(info)]; previous != nil {
+		info = previous // The job had ended this hard link before it appended to the other.
+	}
 	hasUpdatedTime := slices.ContainsFunc(a.record.updates[localPath], func(update *jobfspb.Record_Update) bool { return hasModificationTime(info, update.ModificationTime) })
 	return info.Mode().IsRegular() && uint64(info.Size()) == input.Size &&
 		(hasModificationTime(info, input.ModificationTime) || hasUpdatedTime || a.readOrigin(localPath, info) == originExisting)

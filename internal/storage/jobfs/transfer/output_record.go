@@ -37,6 +37,7 @@ type outputRecord struct {
 	originals         map[string]bool
 	appliedRemovals   map[uint64]bool
 	appends           map[string]*jobfspb.OutputRecord_Mark
+	tails             map[string]*jobfspb.OutputRecord_Tail
 	publishedLogs     map[string]*jobfspb.Entry
 	followedMoveCount int
 	// fileNames are the files that the record was read from or saved to.
@@ -62,7 +63,7 @@ func (l *Lease) loadRecord() (*outputRecord, error) {
 	r := &outputRecord{
 		displacedInputs: map[string]*jobfspb.Entry{}, followedLinks: map[string]*jobfspb.Entry{}, writtenRoots: map[string]bool{}, originals: map[string]bool{},
 		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{}, appliedRemovals: map[uint64]bool{},
-		appends: map[string]*jobfspb.OutputRecord_Mark{}, publishedLogs: map[string]*jobfspb.Entry{},
+		appends: map[string]*jobfspb.OutputRecord_Mark{}, publishedLogs: map[string]*jobfspb.Entry{}, tails: map[string]*jobfspb.OutputRecord_Tail{},
 	}
 	fileName := recordFilePrefix + l.jobKey
 	names := slices.DeleteFunc(l.root.listNames("."), func(name string) bool { return !strings.HasPrefix(name, fileName+"-") })
@@ -137,6 +138,9 @@ func (r *outputRecord) mergeSaved(saved *jobfspb.OutputRecord) {
 			r.appends[string(name)] = mark
 		}
 	}
+	for _, tail := range saved.Tails {
+		r.tails[string(tail.LocalPath)] = tail
+	}
 	for _, update := range saved.Updates {
 		if isValidLocalPath(update.GetInput().GetPath()) {
 			r.addUpdate(update)
@@ -165,6 +169,9 @@ func (r *outputRecord) encode() ([]byte, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.appends)) {
 		saved.Appends = append(saved.Appends, r.appends[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.tails)) {
+		saved.Tails = append(saved.Tails, r.tails[name])
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.updates)) {
 		saved.Updates = append(saved.Updates, r.updates[name]...)
