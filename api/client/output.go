@@ -81,7 +81,11 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 	if job, err = c.GetJob(ctx, &gangpb.JobRequest{Job: job.GetId()}); err != nil {
 		return err
 	}
-	options := delivery.BuildApplyOptions(job, download.directory)
+	options, isOwner := delivery.BuildApplyOptions(job, download.directory), job.GetOwner().GetName() == c.GetUserName()
+	if !isOwner {
+		// The owner has chosen the roots and the links, and must not write there with the rights of whoever fetches.
+		options.Roots, options.IsInputLink = nil, func(uint64) bool { return false }
+	}
 	if download.log != nil {
 		if !job.GetState().IsFinal() || job.IsDelivered() || download.log.IsWritten(job) {
 			return nil
@@ -118,7 +122,7 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 		download.log.RecordWritten(job)
 	}
 	absolute, _ := filepath.Abs(download.directory)
-	request := &gangpb.ConfirmOutputRequest{IsPartial: download.summary.IsPartial, IsInOutputDirectory: absolute == job.GetSpec().GetOutputDirectory()}
+	request := &gangpb.ConfirmOutputRequest{IsPartial: download.summary.IsPartial, IsInOutputDirectory: (isOwner || len(job.GetSpec().GetRoots()) == 0) && absolute == job.GetSpec().GetOutputDirectory()}
 	if job.IsOutputUnwritten() && !request.IsPartial || job.GetOutputDelivery().GetIsStalled() {
 		c.confirmOutput(ctx, job, request)
 	}

@@ -130,6 +130,9 @@ func (a *application) newFetchCommand() *cobra.Command {
 			if job.GetCheckpoint().GetId() == 0 {
 				return fmt.Errorf("job %s is %s and has no saved checkpoint, so it has no output", job.GetId(), formatState(job))
 			}
+			if isOutputDirectory && job.IsDelivered() && !a.outputs.IsWritten(job) {
+				a.printWarnings(job.GetOutputDelivery().GetWarnings()) // `gang wait` will not after this command.
+			}
 			summary, err := a.runDownload(arguments[1], func(onProgress func(int64)) (client.OutputSummary, error) {
 				if isOutputDirectory && job.GetHasUnfetchedOutput() && !job.IsDelivered() && !a.outputs.IsWritten(job) {
 					return cluster.WriteOutputOnce(ctx, job, &a.outputs, onProgress)
