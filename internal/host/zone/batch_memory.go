@@ -119,15 +119,24 @@ func adjustOOMScore(pid, adjustment int) error {
 // WasOOMKilled reports whether the kernel has killed a process of the group for lack of memory.
 func (b *BatchGroup) WasOOMKilled() bool { return b.group.countOOMKills() > 0 }
 
-// getUnreclaimableBytes returns the memory of g and its descendants, without their page cache.
+// getUnreclaimableBytes returns the memory of g and its descendants, without their page cache. It also omits the
+// freed parts of huge pages, which stay charged and on the LRU lists until reclaim splits the pages.
 func (g cgroup) getUnreclaimableBytes() uint64 {
 	usage, isUnified := g.read(controllerMemory, "memory.usage_in_bytes", "memory.current")
 	statistics, _ := g.read(controllerMemory, "memory.stat", "memory.stat")
-	prefix := "total_"
+	prefix, pageKinds := "total_", []string{"rss", "cache"}
 	if isUnified {
-		prefix = ""
+		prefix, pageKinds = "", []string{"anon", "file"}
 	}
-	reclaimable := findNumber(statistics, prefix+"active_file") + findNumber(statistics, prefix+"inactive_file")
+	sumStatistics := func(names ...string) (total int64) {
+		for _, name := range names {
+			total += findNumber(statistics, prefix+name)
+		}
+		return total
+	}
+	reclaimable := sumStatistics("active_file", "inactive_file")
+	listedBytes := reclaimable + sumStatistics("active_anon", "inactive_anon", "unevictable")
+	reclaimable += max(0, listedBytes-sumStatistics(pageKinds...))
 	if isUnified {
 		reclaimable += findNumber(statistics, "slab_reclaimable")
 	} else {

@@ -2,6 +2,8 @@ package zone
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 )
@@ -37,6 +39,27 @@ func TestBatchJobCannotTakeTheMemoryOfOneWithinItsShare(t *testing.T) {
 	} {
 		if actual := planBatchMemory(512, c.usedBytes[0]+c.usedBytes[1], c.usedBytes); !slices.Equal(actual, c.expected) {
 			t.Errorf("%s: the plans are %+v, expected %+v", name, actual, c.expected)
+		}
+	}
+}
+
+func TestFreedPartsOfHugePagesAreReclaimable(t *testing.T) {
+	// The anonymous LRU lists hold 100 MiB that are no longer mapped. 5 MiB are lazily freed, 7 locked, 20 cached and 50 shared.
+	const statistics = "%[1]sactive_anon 314572800\n%[1]sinactive_anon 0\n%[1]sactive_file 20971520\n%[1]sinactive_file 5242880\n%[1]sunevictable 7340032\n%[2]s 169869312\n%[3]s 73400320\n"
+	const usageBytes, expected = 332 << 20, 207 << 20
+	for isUnified, files := range map[bool]map[string]string{
+		false: {"memory.usage_in_bytes": fmt.Sprint(usageBytes), "memory.stat": fmt.Sprintf(statistics, "total_", "total_rss", "total_cache")},
+		true:  {"memory.current": fmt.Sprint(usageBytes), "memory.stat": fmt.Sprintf(statistics, "", "anon", "file")},
+	} {
+		directory := t.TempDir()
+		for name, contents := range files {
+			if err := os.WriteFile(filepath.Join(directory, name), []byte(contents), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		group := cgroup{{directory: directory, isUnified: isUnified, controllers: []controller{controllerMemory}}}
+		if actual := group.getUnreclaimableBytes(); actual != expected {
+			t.Errorf("with isUnified=%v, %d bytes are unreclaimable, expected %d", isUnified, actual, expected)
 		}
 	}
 }
