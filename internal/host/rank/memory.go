@@ -1,11 +1,14 @@
 package rank
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/base/cadence"
 	"github.com/gang-cluster/gang/internal/base/proctree"
+	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 )
 
 const (
@@ -19,6 +22,23 @@ const (
 	// huge page, and each collapse waits for all CPUs of the machine while the rank cannot map memory (journal/rank-cost.md).
 	minCollapsedBytes = 64 << 20
 )
+
+// collapseHugePages reports false if it should be repeated soon. It ignores other errors: small pages only make captures slower.
+func (r *Rank) collapseHugePages(ctx context.Context, rootPID int) (isFinished bool) {
+	for _, pid := range proctree.ListTree(rootPID) {
+		if ctx.Err() != nil || errors.Is(r.getMachine().CollapseHugePages(ctx, pid), memory.ErrCopyInProgress) {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// EndMigration implements worker.MigrationObserver.
+func (r *Rank) EndMigration() {
+	if machine := r.getMachine(); machine != nil {
+		machine.EndMigration()
+	}
+}
 
 // prepareForCaptures keeps work out of the pauses, until the rank has ended.
 //
@@ -53,12 +73,7 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 			interval = minMemoryInterval / 2
 		} else if peakBytes >= max(minCollapsedBytes, collapsedBytes+minGrowthBytes) || collapsedBytes > 0 && isCollapseDue {
 			ctx, startTime := r.collapses.getContext(r.ctx), time.Now()
-			for _, member := range proctree.ListTree(pid) {
-				if ctx.Err() == nil {
-					_ = r.getMachine().CollapseHugePages(ctx, member) // Small pages only make captures slower.
-				}
-			}
-			if ctx.Err() == nil {
+			if r.collapseHugePages(ctx, pid) {
 				collapsedBytes, collapsedCount, collapseTime = peakBytes, checkpointCount, startTime
 			}
 		}

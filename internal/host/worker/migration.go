@@ -44,6 +44,9 @@ func (j *job) scanMemory(current *operation, step *workerpb.Scan, result *worker
 		if err != nil {
 			return j.wrapRankError(m.index, err)
 		}
+		if observer, ok := m.Rank.(MigrationObserver); ok {
+			current.update(func() { current.cleanups = append(current.cleanups, observer.EndMigration) })
+		}
 		if mover, ok := m.Rank.(DirectMover); ok && step.IsDirect {
 			end := mover.DeferMemory(len(images.holderAddresses) > 0) // The source has no CPU time to read its own copy.
 			current.update(func() { current.cleanups = append(current.cleanups, end) })
@@ -200,4 +203,10 @@ func (j *job) placeRanks(current *operation, description *gangpb.Job) error {
 	j.volumeLinks.setAddresses(description.Addresses)
 	j.group.SetPlacement(current.number, description)
 	return nil
+}
+
+// MigrationObserver is a Rank that postpones background work which would undo its pre-copy.
+type MigrationObserver interface {
+	// EndMigration follows ForkBase when the operation is over. It may overlap the rank's other methods.
+	EndMigration()
 }

@@ -35,6 +35,15 @@ func (vm *VM) ForkEmptyBase() {
 	}
 }
 
+// EndMigration lets CollapseHugePages continue after a migration that has left the VM here.
+func (vm *VM) EndMigration() {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	for _, tracked := range vm.trackers {
+		tracked.tracker.EndMigration()
+	}
+}
+
 // DeferMemory makes each Precopy of the current migration leave out all large anonymous mappings, so that the
 // overlay of SnapshotForMigration carries them from process to process. With keepsBase, the pages that equal
 // the base of the migration stay in its images, for a destination that can read them from another host.

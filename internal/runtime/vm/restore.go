@@ -129,7 +129,12 @@ func (r *Restoration) startMainRestorer(ctx context.Context) error {
 		return err
 	}
 	r.restorers = []*restorer{main}
-	return errors.Join(r.vm.countSeccompFilters(), main.mapWorkArea())
+	if err := errors.Join(r.vm.countSeccompFilters(), main.mapWorkArea()); err != nil {
+		return err
+	}
+	var batch ptrace.Batch
+	addHugePageMode(&batch, hugePagesDisabled)
+	return main.run(&batch)
 }
 
 func (r *Restoration) seizeMainRestorer(ctx context.Context) (*restorer, error) {

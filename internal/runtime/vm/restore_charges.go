@@ -12,14 +12,18 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
-// discardFreedPages frees the anonymous memory of the previous load that image no longer has, so that
-// it does not count against the memory limit in allocateFilePages.
+// minChargedFileBytes is the size from which saved files matter to the memory limit.
+const minChargedFileBytes = 1 << 20
+
+// discardFreedPages frees the anonymous memory of the previous load that image no longer has, so that it does not count
+// against the memory limit while files or other processes grow. The load of a process discards its own pages in time.
 func (r *Restoration) discardFreedPages(ctx context.Context, image sparse.Reader, changed []sparse.Extent) error {
 	var fileBytes uint64
 	for _, inode := range r.state.Inodes {
 		fileBytes += inode.Size
 	}
-	if r.state.IsPrecopy || r.vm.config.MemberCount > 1 || fileBytes < minDiscardedSize {
+	chargesFiles := !r.state.IsPrecopy && r.vm.config.MemberCount <= 1 && fileBytes >= minChargedFileBytes
+	if !chargesFiles && len(r.restorers) == 1 {
 		return nil
 	}
 	for _, p := range r.listLiveRestorers() {
@@ -51,7 +55,7 @@ func (r *Restoration) listRetainedPages(ctx context.Context, p *restorer, image 
 	next := restorer{saved: r.state.Processes[index], addressSpace: p.addressSpace}
 	kept := uniteExtents(next.findKeptExtents())
 	retained := uniteExtents(next.listValidPages(kept, changed), intersectExtents(decodeExtents(next.saved.OmittedPages), kept))
-	pages, err := next.listPagesToLoad(ctx, image, subtractExtents(kept, retained), kept)
+	pages, err := next.listPagesToLoad(ctx, image, subtractExtents(kept, retained))
 	return uniteExtents(retained, pages.listAddresses()), err
 }
 

@@ -15,9 +15,6 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
-// minDiscardedSize is the size from which a changed range is searched for holes, to free their memory.
-const minDiscardedSize = 1 << 20
-
 // addressSpace describes what the memory of a restorer holds. The zero value means nothing of use.
 type addressSpace struct {
 	// At most one of loaded and templates is set.
@@ -49,7 +46,7 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 	}
 	omitted := decodeExtents(p.saved.OmittedPages)
 	stale := subtractExtents(listMappedExtents(p.saved.Mappings, isPrivateMapping), uniteExtents(p.listValidPages(keptSet, changed), omitted))
-	pages, err := p.listPagesToLoad(ctx, image, stale, keptSet)
+	pages, err := p.listPagesToLoad(ctx, image, stale)
 	if err != nil {
 		return err
 	}
@@ -119,17 +116,13 @@ func (p *restorer) listValidPages(kept, changed []sparse.Extent) []sparse.Extent
 	}).listAddresses()
 }
 
-// listPagesToLoad returns the stale pages that differ from a new mapping, and the holes among small changes.
-func (p *restorer) listPagesToLoad(ctx context.Context, image sparse.Reader, stale, kept []sparse.Extent) (pageSources, error) {
+// listPagesToLoad returns the stale pages that differ from a new mapping.
+func (p *restorer) listPagesToLoad(ctx context.Context, image sparse.Reader, stale []sparse.Extent) (pageSources, error) {
 	sources := listPageSources(p.saved).keepAddresses(stale)
 	anonymous := intersectExtents(stale, listMappedExtents(p.saved.Mappings, isAnonymousMapping))
-	var small []sparse.Extent
-	if p.loaded != nil {
-		small = slices.DeleteFunc(intersectExtents(anonymous, kept), func(extent sparse.Extent) bool { return extent.Length >= minDiscardedSize })
-	}
 	private := intersectExtents(decodeExtents(p.saved.PrivatePages), listMappedExtents(p.saved.Mappings, hasFile))
-	data, err := sources.keepAddresses(subtractExtents(anonymous, small)).removeHoles(ctx, image)
-	return data.unite(sources.keepAddresses(uniteExtents(small, private))), err
+	data, err := sources.keepAddresses(anonymous).removeHoles(ctx, image)
+	return data.unite(sources.keepAddresses(private)), err
 }
 
 // addDiscards makes pages of private mappings read as zeros, or as their file.
@@ -290,7 +283,6 @@ func (p *restorer) addUnmapping(j *injector, kept []sparse.Extent, mappings []*v
 // addMemoryLayout sets the executable, the bounds of the heap and the other fields of /proc/PID/stat.
 func (r *Restoration) addMemoryLayout(j *injector, p *restorer) error {
 	saved := p.saved
-	j.Add("set the huge page mode", unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, saved.HugePageMode&1, saved.HugePageMode&^1)
 	if len(saved.MemoryLayout) == 0 {
 		saved.Executable = nil // A precopy caught the process in execve.
 		return nil

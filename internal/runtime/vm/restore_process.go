@@ -158,6 +158,7 @@ func (r *Restoration) restoreSignalsAndThreads(p *restorer) error {
 func (r *Restoration) finishProcess(p *restorer) error {
 	j := r.newInjector(p)
 	p.addDescriptorState(j)
+	addHugePageMode(j.Batch, p.saved.HugePageMode)
 	r.addTimers(j.Batch, p.saved)
 	if err := j.flush(); err != nil {
 		return err

@@ -22,10 +22,9 @@ type HugePageArea struct {
 // HugePageSize is the unit of a HugePageArea.
 const HugePageSize = chunkSize
 
-// PlanHugePageArea selects the chunks that lie entirely in pages, which are sorted and disjoint, and that the stopped
-// process has not populated. A huge page for those takes no more memory than small ones.
-func PlanHugePageArea(pid int, pages []sparse.Extent) (area HugePageArea, err error) {
-	full := pageSet(pages).listFullChunks()
+// PlanHugePageArea selects those of chunks, a result of ListFullChunks, that the stopped process has not populated.
+func PlanHugePageArea(pid int, chunks []sparse.Extent) (area HugePageArea, err error) {
+	full := pageSet(chunks)
 	if len(full) == 0 || !probeScanFeatures().hasScan || !canUseHugePages() {
 		return area, nil
 	}
@@ -36,16 +35,17 @@ func PlanHugePageArea(pid int, pages []sparse.Extent) (area HugePageArea, err er
 	defer space.close()
 	var populated pageSet
 	err = space.scan(full.getBounds(), scanQuery{anyOf: pageIsPresent | pageIsSwapped}, func(extent sparse.Extent, _ uint64) { populated.add(extent) })
-	area.chunks, area.offsets = full.subtract(populated).listFullChunks(), []uint64{0}
+	area.chunks, area.offsets = ListFullChunks(full.subtract(populated)), []uint64{0}
 	for _, extent := range area.chunks {
 		area.offsets = append(area.offsets, area.GetSize()+extent.Length)
 	}
 	return area, err
 }
 
-// listFullChunks does not join adjacent extents, which may belong to two mappings.
-func (s pageSet) listFullChunks() (chunks pageSet) {
-	for _, extent := range s {
+// ListFullChunks returns the chunks that lie entirely in one of pages, which are sorted and disjoint. A huge page for those
+// takes no more memory than small ones. It does not join adjacent extents, which may belong to two mappings.
+func ListFullChunks(pages []sparse.Extent) (chunks []sparse.Extent) {
+	for _, extent := range pages {
 		if start, end := (extent.Offset+chunkSize-1)&^(chunkSize-1), extent.End()&^(chunkSize-1); start < end {
 			chunks = append(chunks, newExtent(start, end))
 		}

@@ -99,3 +99,50 @@ func TestFewWrittenHugePagesAreCopiedWholeAndManyStayTracked(t *testing.T) {
 }
 
 func isNeverFreed(sparse.Extent) bool { return false }
+
+func TestCollapseWaitsForTheEndOfALiveCopy(t *testing.T) {
+	// Each begins a copy, and returns the function that ends it with the number of bytes that it had to copy again.
+	for name, beginCopy := range map[string]func(f *fixture) (end func() uint64){
+		"migration": func(f *fixture) func() uint64 {
+			d := f.beginMigration()
+			d.runRound(false, nil)
+			return func() uint64 {
+				defer f.tracker.EndMigration()
+				return d.finish()
+			}
+		},
+		"presave": func(f *fixture) func() uint64 {
+			snapshot, image := f.capture(Options{Live: true, OmitsPages: true, IsPresave: true, Freeze: f.visitMappings})
+			return func() uint64 {
+				f.accept(snapshot, image)
+				return f.checkpoint()
+			}
+		},
+		"prestaging": func(f *fixture) func() uint64 {
+			f.prestage()
+			return func() uint64 {
+				snapshot, image := f.capture(Options{})
+				f.accept(snapshot, image)
+				return snapshot.GetChangedBytes() - snapshot.GetPrestagedBytes()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			skipWithoutCollapse(t, nil)
+			f := newFixture(t, withTracking, 2*blockSize)
+			f.mapAnonymous(arenaStart, chunkSize)
+			f.runSyscall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1)
+			f.fill(arenaStart, chunkSize, 1)
+			f.checkpoint()
+			f.runSyscall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)
+			end := beginCopy(f)
+			if err := f.tracker.CollapseStableChunks(t.Context(), isNeverFreed, f.visitMappings); !errors.Is(err, ErrCopyInProgress) {
+				t.Errorf("the collapse returned %v, expected %v", err, ErrCopyInProgress)
+			}
+			if repeatedBytes := end(); repeatedBytes != 0 {
+				t.Errorf("%d bytes were copied again, expected 0", repeatedBytes)
+			}
+			check(t, f.tracker.CollapseStableChunks(t.Context(), isNeverFreed, f.visitMappings))
+		})
+	}
+}

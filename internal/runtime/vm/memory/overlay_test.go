@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
@@ -60,4 +62,22 @@ func checkDeferredPages(t *testing.T, f *fixture) {
 		}
 		f.accept(snapshot, image)
 	}
+}
+
+func TestOverlayOmitsNoZeroPage(t *testing.T) {
+	runInEachMode(t, func(t *testing.T, mode kernelMode) {
+		const written, small, huge = arenaStart, arenaStart + chunkSize, arenaStart + 2*chunkSize
+		f := newFixture(t, mode, 0)
+		f.tracker.features.missesHugeZeroPage = f.tracker.features.hasScan
+		f.mapAnonymous(arenaStart, 3*chunkSize)
+		_, _ = f.trySyscall(unix.SYS_MADVISE, arenaStart, 3*chunkSize, unix.MADV_HUGEPAGE) // A kernel may lack huge pages.
+		_, _ = f.trySyscall(unix.SYS_MADVISE, small, chunkSize, unix.MADV_NOHUGEPAGE)
+		f.fill(written, chunkSize, 1)
+		f.runSyscall(unix.SYS_MADVISE, small, huge+chunkSize-small, unix.MADV_POPULATE_READ)
+		snapshot, image := f.capture(Options{OmitsPages: true})
+		if omitted, expected := snapshot.ListOmittedPages(), []sparse.Extent{{Offset: written, Length: chunkSize}}; !slices.Equal(omitted, expected) {
+			t.Errorf("the omitted pages are %#x, expected %#x", omitted, expected)
+		}
+		f.verify(snapshot, f.applyOverlay(snapshot, image))
+	})
 }

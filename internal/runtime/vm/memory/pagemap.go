@@ -104,6 +104,9 @@ func (p *pageStates) addEntries(entries []byte, address uint64, mapping Mapping)
 			p.guards.add(newExtent(address, address+pageSize))
 		} else if entry&(entryIsPresent|entryIsSwapped) != 0 && entry&entryIsFile == 0 {
 			p.add(newExtent(address, address+pageSize), mapping, 0)
+			if entry&(entryIsPresent|entryIsExclusive) == entryIsPresent {
+				p.possiblyZero.add(newExtent(address, address+pageSize))
+			}
 		}
 	}
 }

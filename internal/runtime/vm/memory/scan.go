@@ -51,6 +51,8 @@ type scanRegion struct {
 type scanFeatures struct {
 	hasScan       bool   // Linux 6.7.
 	guardCategory uint64 // pageIsGuard since Linux 6.15, otherwise zero.
+	// missesHugeZeroPage says that the huge zero page lacks pageIsZero, as in most kernels before Linux 6.16.
+	missesHugeZeroPage bool
 }
 
 var probeScanFeatures = sync.OnceValue(func() (features scanFeatures) {
@@ -66,8 +68,24 @@ var probeScanFeatures = sync.OnceValue(func() (features scanFeatures) {
 		features.guardCategory = pageIsGuard
 	}
 	features.hasScan = isAccepted(pageIsPresent)
+	features.missesHugeZeroPage = features.hasScan && !space.reportsHugeZeroPage()
 	return features
 })
+
+// reportsHugeZeroPage probes the caller's own address space. It returns false if that gets no huge zero page.
+func (s *addressSpace) reportsHugeZeroPage() bool {
+	data, err := unix.Mmap(-1, 0, 2*chunkSize, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.Munmap(data) }()
+	if unix.Madvise(data, unix.MADV_HUGEPAGE) != nil || unix.Madvise(data, unix.MADV_POPULATE_READ) != nil {
+		return false
+	}
+	extent := sparse.Extent{Offset: uint64(uintptr(unsafe.Pointer(&data[0]))), Length: uint64(len(data))}
+	zero, _ := s.listPages(extent, scanQuery{required: pageIsHuge | pageIsZero}) // An error leaves none.
+	return len(zero) > 0
+}
 
 // pageStates classifies the pages of a process.
 type pageStates struct {
@@ -77,7 +95,10 @@ type pageStates struct {
 	protected  pageSet // Registered pages that were not written since they were protected.
 	huge       pageSet // Populated pages that are mapped as huge pages.
 	guards     pageSet // Guard regions, which are not populated.
-	rewritten  pageSet // Pages of tracked chunks that were written since the previous capture. Only a live capture sets it.
+	// possiblyZero holds the populated pages that may be the kernel's zero page, which some kernels show only as shared. They take
+	// no memory. An image has holes for them, but an overlay would make the destination allocate them.
+	possiblyZero pageSet
+	rewritten    pageSet // Pages of tracked chunks that were written since the previous capture. Only a live capture sets it.
 	// mayBePinned says that I/O may still write the pages that are not clean, also protected ones. Only a live capture sets it.
 	mayBePinned bool
 }
@@ -127,6 +148,16 @@ func (s *addressSpace) scanMappings(mappings []Mapping, features scanFeatures) (
 		}
 	}
 	return pages, s.checkAlive()
+}
+
+// listSharedChunks returns those of the huge pages that are not exclusive to the process.
+func (s *addressSpace) listSharedChunks(huge pageSet) (shared pageSet) {
+	for chunk := range huge.split(chunkSize) {
+		if !s.isExclusive(pageSet{{Offset: chunk.Offset, Length: pageSize}}) {
+			shared.add(chunk)
+		}
+	}
+	return shared
 }
 
 // protectWrittenPages protects the written pages in ranges and returns them, atomically for each

@@ -44,6 +44,13 @@ func (t *Tracker) ForkEmptyBase() {
 	t.bases[MigrationSeries] = base{}
 }
 
+// EndMigration follows the last use of MigrationSeries since ForkBase.
+func (t *Tracker) EndMigration() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isMigrating = false
+}
+
 // reduceCleanLocked applies reduce to the clean pages of each base, and of each snapshot that may become one.
 func (t *Tracker) reduceCleanLocked(reduce func(pageSet) pageSet) {
 	t.reductionCount++

@@ -16,6 +16,9 @@ import (
 // verifiedChunkCount chunks share one freeze of the process.
 const verifiedChunkCount = 256
 
+// ErrCopyInProgress ends a collapse that would make a migration, a presave or prestaging copy its chunks again.
+var ErrCopyInProgress = errors.New("the memory of the running process is being copied")
+
 // stableCollapse is the state of one call of CollapseStableChunks.
 type stableCollapse struct {
 	tracker *Tracker
@@ -28,7 +31,7 @@ type stableCollapse struct {
 	reductionCount uint64
 }
 
-// CollapseStableChunks is CollapseHugePages for the chunks that are protected and unwritten.
+// CollapseStableChunks is CollapseHugePages for the chunks that are protected and unwritten. It may return ErrCopyInProgress.
 func (t *Tracker) CollapseStableChunks(ctx context.Context, isFreed func(chunk sparse.Extent) bool, freeze FreezeFunc) error {
 	s := &stableCollapse{tracker: t, freeze: freeze, buffer: new(block), hashes: map[uint64]xxh3.Uint128{}, removed: map[*pageSet]pageSet{}}
 	err := collapseChunks(ctx, t.pid, protectedPages, isFreed, func(c *collapser, chunk sparse.Extent) error {
@@ -51,6 +54,9 @@ func (s *stableCollapse) collapse(c *collapser, chunk sparse.Extent) error {
 	t := s.tracker
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.isCopyInProgressLocked() {
+		return ErrCopyInProgress
+	}
 	hash, isRead := s.hashChunk(c.space, chunk)
 	protected, _ := c.space.listPages(chunk, protectedPages) // An error leaves none.
 	if !isRead || t.userfaultfd == nil || protected.intersect(t.registered).countBytes() < chunkSize {
@@ -71,7 +77,14 @@ func (s *stableCollapse) collapse(c *collapser, chunk sparse.Extent) error {
 	return err
 }
 
-// listRestorableCleanSetsLocked omits live snapshots, which may copy a value that exists only while its chunk is unprotected.
+// isCopyInProgressLocked reports whether pages may be read from the running process. Such a copy could hold a value that
+// exists only while its chunk is unprotected, so no hash can confirm it.
+func (t *Tracker) isCopyInProgressLocked() bool {
+	b := &t.bases[CheckpointSeries]
+	return t.isMigrating || len(b.delivered) > 0 || b.outstanding != nil && b.outstanding.liveSpace != nil
+}
+
+// listRestorableCleanSetsLocked omits the live snapshot that an aborted migration has not discarded yet.
 func (t *Tracker) listRestorableCleanSetsLocked() (sets []*pageSet) {
 	for index := range t.bases {
 		b := &t.bases[index]

@@ -106,6 +106,8 @@ type Tracker struct {
 	registered  pageSet // Registered with userfaultfd, unless the process has replaced the mapping since.
 	bases       [seriesCount]base
 	prestaged   stagedPages // See prestaging.go.
+	// isMigrating is set from a capture of MigrationSeries until EndMigration.
+	isMigrating bool
 	// reductionCount increases whenever the clean pages of a base or snapshot may shrink or be replaced.
 	reductionCount uint64
 }
@@ -182,6 +184,7 @@ func (t *Tracker) Capture(ctx context.Context, mappings []Mapping, options Optio
 		return nil, fmt.Errorf("capture memory of PID %d: %w", t.pid, err)
 	}
 	t.bases[options.Series].outstanding = snapshot
+	t.isMigrating = t.isMigrating || options.Series == MigrationSeries
 	return snapshot, nil
 }
 
@@ -228,7 +231,7 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 		// An overlay needs no tracking, which a process may lack.
 		large = large.union(listLargeAnonymousRuns(mappings, pages))
 	}
-	omittable := pages.populated.intersect(large).subtract(pages.private).subtract(space.access.shared)
+	omittable := pages.populated.intersect(large).subtract(pages.private).subtract(space.access.shared).subtract(pages.possiblyZero)
 	var deferredBytes uint64
 	if options.DefersPages && !options.KeepsCleanPages {
 		pages.populated, deferredBytes = pages.populated.subtract(omittable), omittable.countBytes()
@@ -292,10 +295,11 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 	if err != nil {
 		return pageStates{}, err
 	}
-	var borrowed pageSet
+	if options.OmitsPages && t.features.missesHugeZeroPage {
+		pages.possiblyZero = space.listSharedChunks(pages.huge)
+	}
 	if options.Sharing != nil {
-		borrowed = options.Sharing.borrowed
-		pages.populated = pages.populated.subtract(borrowed)
+		pages.populated = pages.populated.subtract(options.Sharing.borrowed)
 	}
 	if t.userfaultfd == nil || !t.features.hasScan {
 		t.markAllChangedLocked()
@@ -319,7 +323,8 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 	if err != nil || !options.Live {
 		return pages, err
 	}
-	pages.populated, pages.rewritten = pages.populated.union(written.subtract(borrowed)), written.intersect(renewed)
+	// Pages that were populated after the scan wait for the next capture. With those freed meanwhile, they could exceed the memory limit.
+	pages.rewritten = written.intersect(renewed)
 	haveEnded, err := waitForTransfers(ctx, t.pid, options.Freeze)
 	pages.mayBePinned = !haveEnded
 	return pages, err
