@@ -556,8 +556,10 @@ type HostDirective struct {
 	// The images that the host's jobs may read on demand, and whose holders have changed since their commit.
 	RepairedImages []*ImageSources  `protobuf:"bytes,20,rep,name=repaired_images,json=repairedImages" json:"repaired_images,omitempty"`
 	Health         *HealthDirective `protobuf:"bytes,730,opt,name=health" json:"health,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By job ID, the control address of the coordinator of each of incarnations that another host coordinates.
+	CoordinatorAddresses map[string]string `protobuf:"bytes,31,rep,name=coordinator_addresses,json=coordinatorAddresses" json:"coordinator_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HostDirective) Reset() {
@@ -684,6 +686,13 @@ func (x *HostDirective) GetRepairedImages() []*ImageSources {
 func (x *HostDirective) GetHealth() *HealthDirective {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *HostDirective) GetCoordinatorAddresses() map[string]string {
+	if x != nil {
+		return x.CoordinatorAddresses
 	}
 	return nil
 }
@@ -2584,7 +2593,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x06copies\x18\x01 \x03(\v2\x13.gang.v1.RecordCopyR\x06copies\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\x84\x06\n" +
+	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xb4\a\n" +
 	"\rHostDirective\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12 \n" +
 	"\x04jobs\x18\x02 \x03(\v2\f.gang.v1.JobR\x04jobs\x12;\n" +
@@ -2600,7 +2609,11 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x11 \x01(\rR\x0fprotocolVersion\x12,\n" +
 	"\x12restarting_job_ids\x18\x1e \x03(\tR\x10restartingJobIds\x12>\n" +
 	"\x0frepaired_images\x18\x14 \x03(\v2\x15.gang.v1.ImageSourcesR\x0erepairedImages\x121\n" +
-	"\x06health\x18\xda\x05 \x01(\v2\x18.gang.v1.HealthDirectiveR\x06health\"\xd2\x03\n" +
+	"\x06health\x18\xda\x05 \x01(\v2\x18.gang.v1.HealthDirectiveR\x06health\x12e\n" +
+	"\x15coordinator_addresses\x18\x1f \x03(\v20.gang.v1.HostDirective.CoordinatorAddressesEntryR\x14coordinatorAddresses\x1aG\n" +
+	"\x19CoordinatorAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd2\x03\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +
@@ -2788,7 +2801,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x12ReportRecordCopies\x12\x15.gang.v1.RecordCopies\x1a\x16.google.protobuf.Empty\x12@\n" +
 	"\n" +
 	"CallForJob\x12\x1a.gang.v1.CallForJobRequest\x1a\x16.gang.v1.JobCallResult\x12<\n" +
-	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\x8e\x04\n" +
+	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\xcb\x04\n" +
 	"\x05Agent\x125\n" +
 	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12>\n" +
 	"\tProbeHost\x12\x19.gang.v1.ProbeHostRequest\x1a\x16.google.protobuf.Empty\x12D\n" +
@@ -2798,7 +2811,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\aMigrate\x12\x17.gang.v1.MigrateRequest\x1a\x16.google.protobuf.Empty\x127\n" +
 	"\tCopyImage\x12\x19.gang.v1.CopyImageRequest\x1a\x0f.gang.v1.Holder\x12A\n" +
 	"\fOverlayInput\x12\x1c.gang.v1.OverlayInputRequest\x1a\x13.gang.v1.Checkpoint\x12N\n" +
-	"\rDeliverOutput\x12\x1d.gang.v1.DeliverOutputRequest\x1a\x1e.gang.v1.DeliverOutputResponseB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\rDeliverOutput\x12\x1d.gang.v1.DeliverOutputRequest\x1a\x1e.gang.v1.DeliverOutputResponse\x12;\n" +
+	"\fGetRetention\x12\x17.gang.v1.JobIncarnation\x1a\x12.gang.v1.RetentionB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_control_proto_rawDescOnce sync.Once
@@ -2813,7 +2827,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -2853,159 +2867,163 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	nil,                              // 35: gang.v1.HostReport.FailedRecordVersionsEntry
 	nil,                              // 36: gang.v1.HostReport.StoredBytesEntry
 	nil,                              // 37: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 38: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 39: gang.v1.ReserveMigrationResponse.AddressesEntry
-	nil,                              // 40: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 41: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 42: gang.v1.HostLoad
-	(*HostHealth)(nil),               // 43: gang.v1.HostHealth
-	(*ManagerSet)(nil),               // 44: gang.v1.ManagerSet
-	(*Job)(nil),                      // 45: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 46: google.protobuf.Duration
-	(*Revocation)(nil),               // 47: gang.v1.Revocation
-	(*HealthDirective)(nil),          // 48: gang.v1.HealthDirective
-	(*Generation)(nil),               // 49: gang.v1.Generation
-	(*Checkpoint)(nil),               // 50: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 51: gang.v1.JobResult
-	(*Migration)(nil),                // 52: gang.v1.Migration
-	(*Cause)(nil),                    // 53: gang.v1.Cause
-	(*JobCall)(nil),                  // 54: gang.v1.JobCall
-	(*HostAddress)(nil),              // 55: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 56: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 57: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 58: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 59: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 60: google.protobuf.Empty
-	(*MeasureLinkRequest)(nil),       // 61: gang.v1.MeasureLinkRequest
-	(*JobCallResult)(nil),            // 62: gang.v1.JobCallResult
-	(*LinkMeasurement)(nil),          // 63: gang.v1.LinkMeasurement
-	(*Holder)(nil),                   // 64: gang.v1.Holder
+	nil,                              // 38: gang.v1.HostDirective.CoordinatorAddressesEntry
+	nil,                              // 39: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 40: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 41: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 42: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 43: gang.v1.HostLoad
+	(*HostHealth)(nil),               // 44: gang.v1.HostHealth
+	(*ManagerSet)(nil),               // 45: gang.v1.ManagerSet
+	(*Job)(nil),                      // 46: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 47: google.protobuf.Duration
+	(*Revocation)(nil),               // 48: gang.v1.Revocation
+	(*HealthDirective)(nil),          // 49: gang.v1.HealthDirective
+	(*Generation)(nil),               // 50: gang.v1.Generation
+	(*Checkpoint)(nil),               // 51: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 52: gang.v1.JobResult
+	(*Migration)(nil),                // 53: gang.v1.Migration
+	(*Cause)(nil),                    // 54: gang.v1.Cause
+	(*JobCall)(nil),                  // 55: gang.v1.JobCall
+	(*HostAddress)(nil),              // 56: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 57: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 58: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 59: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 60: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 61: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 62: gang.v1.MeasureLinkRequest
+	(*JobCallResult)(nil),            // 63: gang.v1.JobCallResult
+	(*LinkMeasurement)(nil),          // 64: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 65: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	41, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	42, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
-	6,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	33, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
-	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
-	34, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
-	35, // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
-	43, // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
-	36, // 8: gang.v1.HostReport.stored_bytes:type_name -> gang.v1.HostReport.StoredBytesEntry
-	37, // 9: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	44, // 10: gang.v1.DiskRevisions.manager_set:type_name -> gang.v1.ManagerSet
-	45, // 11: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
-	4,  // 12: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
-	45, // 13: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
-	1,  // 14: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
-	8,  // 15: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
-	3,  // 16: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	46, // 17: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
-	1,  // 18: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	47, // 19: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	46, // 20: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
-	10, // 21: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	48, // 22: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
-	49, // 23: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	9,  // 24: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	49, // 25: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	49, // 26: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	49, // 27: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
-	1,  // 28: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	12, // 29: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	46, // 30: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	46, // 31: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	46, // 32: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
-	13, // 33: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	46, // 34: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	46, // 35: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	46, // 36: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
-	1,  // 37: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	46, // 38: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	46, // 39: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	15, // 40: gang.v1.PlanCheckpointRequest.replacements:type_name -> gang.v1.ReplicaReplacement
-	46, // 41: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	38, // 42: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 43: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	50, // 44: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 45: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	51, // 46: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 47: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	52, // 48: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	52, // 49: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	39, // 50: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
-	1,  // 51: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 52: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	53, // 53: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,  // 54: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
-	54, // 55: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
-	1,  // 56: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	51, // 57: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	49, // 58: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	55, // 59: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 60: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 61: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 62: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	49, // 63: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	56, // 64: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	40, // 65: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	49, // 66: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	45, // 67: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	45, // 68: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	49, // 69: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	16, // 70: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	45, // 71: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	45, // 72: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	57, // 73: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	55, // 74: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	55, // 75: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	55, // 76: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 77: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11, // 78: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14, // 79: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	17, // 80: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	18, // 81: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	20, // 82: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	21, // 83: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	23, // 84: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	24, // 85: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	58, // 86: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,  // 87: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	22, // 88: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
-	59, // 89: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	60, // 90: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	26, // 91: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	61, // 92: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
-	27, // 93: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	28, // 94: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	29, // 95: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	30, // 96: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	31, // 97: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	7,  // 98: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	60, // 99: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	16, // 100: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	60, // 101: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	19, // 102: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	60, // 103: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	60, // 104: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	60, // 105: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	60, // 106: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,  // 107: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	60, // 108: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	62, // 109: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
-	60, // 110: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	25, // 111: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	60, // 112: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	63, // 113: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
-	60, // 114: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	60, // 115: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	64, // 116: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	50, // 117: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	32, // 118: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	98, // [98:119] is the sub-list for method output_type
-	77, // [77:98] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	42,  // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	43,  // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	6,   // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
+	33,  // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	3,   // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
+	34,  // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
+	35,  // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
+	44,  // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
+	36,  // 8: gang.v1.HostReport.stored_bytes:type_name -> gang.v1.HostReport.StoredBytesEntry
+	37,  // 9: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	45,  // 10: gang.v1.DiskRevisions.manager_set:type_name -> gang.v1.ManagerSet
+	46,  // 11: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	4,   // 12: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
+	46,  // 13: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	1,   // 14: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
+	8,   // 15: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
+	3,   // 16: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
+	47,  // 17: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	1,   // 18: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
+	48,  // 19: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	47,  // 20: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	10,  // 21: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
+	49,  // 22: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
+	38,  // 23: gang.v1.HostDirective.coordinator_addresses:type_name -> gang.v1.HostDirective.CoordinatorAddressesEntry
+	50,  // 24: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	9,   // 25: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
+	50,  // 26: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	50,  // 27: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	50,  // 28: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	1,   // 29: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	12,  // 30: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
+	47,  // 31: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	47,  // 32: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	47,  // 33: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	13,  // 34: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
+	47,  // 35: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	47,  // 36: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	47,  // 37: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	1,   // 38: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	47,  // 39: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	47,  // 40: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	15,  // 41: gang.v1.PlanCheckpointRequest.replacements:type_name -> gang.v1.ReplicaReplacement
+	47,  // 42: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	39,  // 43: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,   // 44: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	51,  // 45: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,   // 46: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	52,  // 47: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,   // 48: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	53,  // 49: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	53,  // 50: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	40,  // 51: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,   // 52: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,   // 53: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	54,  // 54: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,   // 55: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
+	55,  // 56: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
+	1,   // 57: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	52,  // 58: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	50,  // 59: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	56,  // 60: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,   // 61: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,   // 62: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,   // 63: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	50,  // 64: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	57,  // 65: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	41,  // 66: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	50,  // 67: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	46,  // 68: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	46,  // 69: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	50,  // 70: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	16,  // 71: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	46,  // 72: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	46,  // 73: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	58,  // 74: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	56,  // 75: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	56,  // 76: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	56,  // 77: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,   // 78: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11,  // 79: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14,  // 80: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	17,  // 81: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	18,  // 82: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	20,  // 83: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	21,  // 84: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	23,  // 85: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	24,  // 86: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	59,  // 87: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,   // 88: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	22,  // 89: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
+	60,  // 90: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	61,  // 91: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	26,  // 92: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	62,  // 93: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	27,  // 94: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	28,  // 95: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	29,  // 96: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	30,  // 97: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	31,  // 98: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	1,   // 99: gang.v1.Agent.GetRetention:input_type -> gang.v1.JobIncarnation
+	7,   // 100: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	61,  // 101: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	16,  // 102: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	61,  // 103: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	19,  // 104: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	61,  // 105: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	61,  // 106: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	61,  // 107: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	61,  // 108: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,   // 109: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	61,  // 110: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	63,  // 111: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
+	61,  // 112: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	25,  // 113: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	61,  // 114: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	64,  // 115: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	61,  // 116: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	61,  // 117: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	65,  // 118: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	51,  // 119: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	32,  // 120: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	8,   // 121: gang.v1.Agent.GetRetention:output_type -> gang.v1.Retention
+	100, // [100:122] is the sub-list for method output_type
+	78,  // [78:100] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -3027,7 +3045,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -621,6 +621,7 @@ const (
 	Agent_CopyImage_FullMethodName     = "/gang.v1.Agent/CopyImage"
 	Agent_OverlayInput_FullMethodName  = "/gang.v1.Agent/OverlayInput"
 	Agent_DeliverOutput_FullMethodName = "/gang.v1.Agent/DeliverOutput"
+	Agent_GetRetention_FullMethodName  = "/gang.v1.Agent/GetRetention"
 )
 
 // AgentClient is the client API for Agent service.
@@ -647,6 +648,9 @@ type AgentClient interface {
 	OverlayInput(ctx context.Context, in *OverlayInputRequest, opts ...grpc.CallOption) (*Checkpoint, error)
 	// DeliverOutput writes an ended job's output to its output directory, as the job's owner. Of another job, it writes the published files.
 	DeliverOutput(ctx context.Context, in *DeliverOutputRequest, opts ...grpc.CallOption) (*DeliverOutputResponse, error)
+	// GetRetention returns the floor and the abandoned generations of the job's entry in the called host's newest directive.
+	// Its caller is an agent that runs ranks of the job, and has no session with the leader.
+	GetRetention(ctx context.Context, in *JobIncarnation, opts ...grpc.CallOption) (*Retention, error)
 }
 
 type agentClient struct {
@@ -737,6 +741,16 @@ func (c *agentClient) DeliverOutput(ctx context.Context, in *DeliverOutputReques
 	return out, nil
 }
 
+func (c *agentClient) GetRetention(ctx context.Context, in *JobIncarnation, opts ...grpc.CallOption) (*Retention, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Retention)
+	err := c.cc.Invoke(ctx, Agent_GetRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AgentServer is the server API for Agent service.
 // All implementations must embed UnimplementedAgentServer
 // for forward compatibility.
@@ -761,6 +775,9 @@ type AgentServer interface {
 	OverlayInput(context.Context, *OverlayInputRequest) (*Checkpoint, error)
 	// DeliverOutput writes an ended job's output to its output directory, as the job's owner. Of another job, it writes the published files.
 	DeliverOutput(context.Context, *DeliverOutputRequest) (*DeliverOutputResponse, error)
+	// GetRetention returns the floor and the abandoned generations of the job's entry in the called host's newest directive.
+	// Its caller is an agent that runs ranks of the job, and has no session with the leader.
+	GetRetention(context.Context, *JobIncarnation) (*Retention, error)
 	mustEmbedUnimplementedAgentServer()
 }
 
@@ -794,6 +811,9 @@ func (UnimplementedAgentServer) OverlayInput(context.Context, *OverlayInputReque
 }
 func (UnimplementedAgentServer) DeliverOutput(context.Context, *DeliverOutputRequest) (*DeliverOutputResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeliverOutput not implemented")
+}
+func (UnimplementedAgentServer) GetRetention(context.Context, *JobIncarnation) (*Retention, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRetention not implemented")
 }
 func (UnimplementedAgentServer) mustEmbedUnimplementedAgentServer() {}
 func (UnimplementedAgentServer) testEmbeddedByValue()               {}
@@ -960,6 +980,24 @@ func _Agent_DeliverOutput_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Agent_GetRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JobIncarnation)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).GetRetention(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_GetRetention_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).GetRetention(ctx, req.(*JobIncarnation))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Agent_ServiceDesc is the grpc.ServiceDesc for Agent service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -998,6 +1036,10 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeliverOutput",
 			Handler:    _Agent_DeliverOutput_Handler,
+		},
+		{
+			MethodName: "GetRetention",
+			Handler:    _Agent_GetRetention_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
