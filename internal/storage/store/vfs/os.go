@@ -72,11 +72,22 @@ func (OS) Stat(path string) (FileInfo, error) {
 	return FileInfo{Size: stat.Size, AllocatedBytes: stat.Blocks * 512}, wrapError("stat", path, err)
 }
 
+// minFreeInodeCount covers the files of one job's start and cut.
+const minFreeInodeCount = 64
+
 // GetFreeBytes implements FS.
 func (OS) GetFreeBytes(path string) (uint64, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(path, &stat)
-	return stat.Bavail * uint64(stat.Bsize), wrapError("statfs", path, err)
+	return computeFreeBytes(&stat), wrapError("statfs", path, err)
+}
+
+func computeFreeBytes(stat *unix.Statfs_t) uint64 {
+	// A file system that allocates inodes on demand reports no Files.
+	if stat.Files > 0 && stat.Ffree < minFreeInodeCount {
+		return 0
+	}
+	return stat.Bavail * uint64(stat.Bsize)
 }
 
 type osFile struct {

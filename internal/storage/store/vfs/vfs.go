@@ -19,7 +19,7 @@ type FS interface {
 	// RemoveAll removes path and everything below it. A missing path is not an error.
 	RemoveAll(path string) error
 	Stat(path string) (FileInfo, error)
-	// GetFreeBytes returns the available space of the file system that holds path.
+	// GetFreeBytes returns the available space of the file system that holds path, or 0 if that has almost no free inodes.
 	GetFreeBytes(path string) (uint64, error)
 }
 
