@@ -73,6 +73,8 @@ type agent struct {
 	// lastReport is kept for the metrics. leaderContactTime is that of the last directive, or nil.
 	lastReport        atomic.Pointer[gangpb.HostReport]
 	leaderContactTime atomic.Pointer[time.Time]
+	// directive is the newest that the agent has applied, or nil.
+	directive atomic.Pointer[gangpb.HostDirective]
 	// clusterID is empty until the first directive. Only the goroutine of runSessions uses it.
 	clusterID string
 }
@@ -301,6 +303,7 @@ func (a *agent) serve(tasks *errgroup.Group) {
 		func() error { return a.witness.SavePeriodically(a.ctx) },
 		func() error { return health.ServeLinkMeasurements(measurements) },
 		a.monitorHealth,
+		a.fetchRetentionFromCoordinators,
 		a.runSessions,
 	} {
 		tasks.Go(func() error {

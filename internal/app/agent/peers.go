@@ -39,9 +39,10 @@ func (a *agent) openPeerConnections() error {
 // newPeerServer returns the server for a.peerCalls.
 func (a *agent) newPeerServer() *grpc.Server {
 	server := transport.NewResumableGRPCServer(a.config.Credentials, map[string][]pki.Role{
-		gangpb.Agent_Ping_FullMethodName:        {pki.RoleAgent},
-		workerpb.Worker_ServiceDesc.ServiceName: {pki.RoleAgent},
-		workerpb.Shared_ServiceDesc.ServiceName: {pki.RoleAgent},
+		gangpb.Agent_Ping_FullMethodName:         {pki.RoleAgent},
+		gangpb.Agent_GetRetention_FullMethodName: {pki.RoleAgent},
+		workerpb.Worker_ServiceDesc.ServiceName:  {pki.RoleAgent},
+		workerpb.Shared_ServiceDesc.ServiceName:  {pki.RoleAgent},
 	})
 	gangpb.RegisterAgentServer(server, &agentService{agent: a})
 	workerpb.RegisterWorkerServer(server, a.worker)

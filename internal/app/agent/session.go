@@ -92,7 +92,8 @@ func (a *agent) runSession() error {
 			if err := a.applyDirective(directive); err != nil {
 				return err
 			}
-			a.retention.replace(retentionList{directive.Retention, records})
+			a.directive.Store(directive)
+			a.retention.replace(retentionList{slices.Clone(directive.Retention), records})
 		}
 		a.leaderContactTime.Store(new(time.Now()))
 		a.stop.hasSession.Store(true)

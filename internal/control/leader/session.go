@@ -184,7 +184,7 @@ func computeDirectiveDelay(directive *gangpb.HostDirective) time.Duration {
 func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
 	directive := &gangpb.HostDirective{
 		ProtocolVersion: gangpb.ClusterProtocolVersion, ClusterId: c.clusterID, Revocations: c.revocations,
-		FailureTimeout: durationpb.New(c.getFailureTimeout(h)), Health: c.buildHealthDirective(h),
+		FailureTimeout: durationpb.New(c.getFailureTimeout(h)), Health: c.buildHealthDirective(h), CoordinatorAddresses: map[string]string{},
 	}
 	directive.EndedIncarnations, directive.ConfiguredFailureTimeout = h.endedIncarnations, durationpb.New(c.detector.configuredTimeout)
 	for _, j := range h.listJobs() {
@@ -192,6 +192,8 @@ func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
 		directive.RepairedImages = append(directive.RepairedImages, c.listRepairedImages(j, h.name)...)
 		if j.GetCoordinator() == h.name {
 			directive.Jobs = append(directive.Jobs, c.buildFullView(j))
+		} else {
+			directive.CoordinatorAddresses[j.GetId()] = c.hostsByName[j.GetCoordinator()].getAddress().GetControl()
 		}
 	}
 	for _, id := range c.listRetainedJobs(h) {
