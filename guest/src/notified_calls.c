@@ -43,6 +43,7 @@ static bool must_repeat(long number, int first_argument) {
       return !would_block(first_argument, POLLIN);
     case SYS_bind: case SYS_listen: case SYS_shutdown: case SYS_getsockname: case SYS_getpeername: case SYS_getsockopt: case SYS_setsockopt:
     case SYS_mmap: case SYS_madvise: case SYS_process_madvise: case SYS_mlock: case SYS_mlock2: case SYS_mlockall: case SYS_pkey_mprotect:
+    case SYS_userfaultfd:
     case SYS_stat: case SYS_fstat: case SYS_lstat: case SYS_newfstatat: case SYS_statx: case SYS_getdents: case SYS_getdents64:
     case SYS_rename: case SYS_renameat: case SYS_renameat2: case SYS_link: case SYS_linkat:
       return true;

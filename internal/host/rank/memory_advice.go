@@ -1,6 +1,25 @@
 package rank
 
-import "github.com/gang-cluster/gang/internal/runtime/vnet"
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/runtime/vnet"
+)
+
+// delegateMemoryCalls serves the calls that concern the capture of memory.
+func (r *Rank) delegateMemoryCalls() {
+	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
+	r.endpoint.Delegate([]int{unix.SYS_USERFAULTFD}, r.endDirtyTracking)
+	r.endpoint.DelegateIoctl(sandbox.PagemapScanRequest, r.endDirtyTracking)
+}
+
+func (r *Rank) endDirtyTracking(call vnet.DelegatedCall) {
+	if machine := r.waitForMachine(); machine != nil {
+		machine.EndDirtyTracking()
+		call.RunNatively()
+	}
+}
 
 // recordMemoryAdvice informs the VM of a madvise call, and then lets it run.
 func (r *Rank) recordMemoryAdvice(call vnet.DelegatedCall) {

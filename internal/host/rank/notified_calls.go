@@ -18,7 +18,7 @@ func (r *Rank) listNotifiedSyscalls() []int {
 func (r *Rank) delegateSyscalls() {
 	r.endpoint.SetSocketResolver(r.findPMISocket)
 	r.endpoint.Delegate([]int{unix.SYS_FLOCK}, r.checkExclusiveLock)
-	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
+	r.delegateMemoryCalls()
 	r.delegateFileCalls()
 	r.endpoint.Delegate(crossroot.ListSyscalls(r.getSpec()), crossroot.NewServer(r.getSpec(), r.mount).ServeCall)
 	r.endpoint.Delegate([]int{vm.ProgramStartSyscall}, func(call vnet.DelegatedCall) {

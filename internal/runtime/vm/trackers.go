@@ -49,6 +49,17 @@ func (vm *VM) closeTrackers(shouldClose func(pid int32) bool) {
 	}
 }
 
+// EndDirtyTracking precedes the guest's own use of userfaultfd or PAGEMAP_SCAN. A mapping can have only one userfaultfd, and
+// a page only one protection bit, so each side would hide writes from the other. Later snapshots copy all populated pages.
+func (vm *VM) EndDirtyTracking() {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	vm.hasEndedTracking = true
+	for _, tracked := range vm.trackers {
+		tracked.tracker.Close()
+	}
+}
+
 // closeUnusedTrackers forgets the processes that the snapshot omits, because it clears their regions.
 func (c *capture) closeUnusedTrackers() {
 	c.vm.closeTrackers(func(pid int32) bool {
@@ -107,6 +118,9 @@ func (vm *VM) attachTracker(p *process) (*trackedProcess, error) {
 	region, err := vm.selectRegion(p.getGuestPID())
 	if err != nil {
 		return nil, err
+	}
+	if vm.hasEndedTracking {
+		return vm.replaceTracker(p, nil, region)
 	}
 	userfaultfd, err := p.createUserfaultfd()
 	if err != nil {

@@ -155,6 +155,8 @@ type VM struct {
 	defersMemory bool
 	// keepsBase is the argument of DeferMemory.
 	keepsBase bool
+	// hasEndedTracking is set by EndDirtyTracking.
+	hasEndedTracking bool
 
 	identities      identityState
 	hostPathTracker hostPathTracker

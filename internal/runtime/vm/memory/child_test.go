@@ -67,6 +67,19 @@ func (ChildService) Store(request StoreRequest, duration *time.Duration) error {
 	return nil
 }
 
+// Fork leaves all pages read-only, as copy-on-write does.
+func (ChildService) Fork(_ struct{}, pid *int) (err error) {
+	result, _, errno := unix.RawSyscall(unix.SYS_FORK, 0, 0, 0)
+	if errno != 0 {
+		return errno
+	}
+	if result == 0 {
+		_, _, _ = unix.RawSyscall(unix.SYS_EXIT_GROUP, 0, 0, 0)
+	}
+	*pid, err = unix.Wait4(int(result), nil, 0, nil)
+	return err
+}
+
 // Open returns a descriptor.
 func (ChildService) Open(path string, descriptor *int) (err error) {
 	*descriptor, err = unix.Open(path, unix.O_RDONLY, 0)

@@ -86,3 +86,18 @@ func TestDeferredMigrationKeepsTheCleanPagesOfItsBase(t *testing.T) {
 		t.Errorf("the blackout read %d bytes, expected %d", blackoutBytes, chunkSize+pageSize)
 	}
 }
+
+func TestBlackoutReadsADeliveredPageThatWasWrittenAndProtectedAgain(t *testing.T) {
+	f := newFixture(t, withTracking, 0)
+	f.mapAnonymous(arenaStart, chunkSize)
+	f.fill(arenaStart, chunkSize, 1)
+	d := f.beginMigration()
+	if fedBytes := d.runRound(false, nil); fedBytes != chunkSize {
+		t.Fatalf("the feed listed %d bytes, expected %d", fedBytes, chunkSize)
+	}
+	f.fill(arenaStart, pageSize, 2)
+	f.startTracking()
+	if blackoutBytes := d.finish(); blackoutBytes != pageSize {
+		t.Errorf("the blackout read %d bytes, expected %d", blackoutBytes, pageSize)
+	}
+}

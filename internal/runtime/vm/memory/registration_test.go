@@ -18,7 +18,7 @@ func TestLiveCaptureSplitsNoMappingThatHasGrown(t *testing.T) {
 	f.runSyscall(unix.SYS_MREMAP, arenaStart, 2*chunkSize, 3*chunkSize, 0)
 }
 
-// moveAwayAndBack ends the registration of the mapping around a chunk, and leaves the protection bits of its other pages.
+// moveAwayAndBack lets a chunk merge with its neighbors again. Most kernels then end their registration, and leave their protection bits.
 func (f *fixture) moveAwayAndBack(address uint64, whileAway func()) {
 	const away, flags = arenaStart + 64*chunkSize, unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED
 	f.runSyscall(unix.SYS_MREMAP, address, chunkSize, chunkSize, flags, away)
@@ -37,9 +37,6 @@ func TestCapturesSeeWritesBesideAMappingThatHasMovedAndMerged(t *testing.T) {
 			// The chunk's own pages keep their bits too before Linux 6.13.
 			const moved = arenaStart + chunkSize/4
 			f.moveAwayAndBack(moved, f.startTracking)
-			if mappings := f.listMappings(); len(mappings) != 1 {
-				t.Fatalf("the mappings are %#v, expected one", mappings)
-			}
 			// The policy unprotects a chunk that seems mostly written, which would hide the defect.
 			f.tracker.policy = policy{}
 			for value := range uint64(6) {

@@ -88,7 +88,8 @@ type Config struct {
 	TemporaryBytes uint64
 	// NotifySyscalls are sent to the seccomp listener. If it is empty, there is no listener.
 	NotifySyscalls []int
-	// NotifiesFlagChanges also sends the listener the calls that set the flags of a memory mapping.
+	// NotifiesFlagChanges also sends the listener the calls that set the flags of a memory mapping, or that lead to
+	// write protection by userfaultfd.
 	NotifiesFlagChanges bool
 	// NotifiesExclusiveLocks also sends it the calls of flock with LOCK_EX that bypass the guest library.
 	NotifiesExclusiveLocks bool

@@ -17,6 +17,9 @@ const (
 	foreignNamespaces = namespaceFlags | unix.CLONE_NEWCGROUP
 )
 
+// PagemapScanRequest is the ioctl PAGEMAP_SCAN, which can write-protect pages.
+const PagemapScanRequest = 0xc0606610
+
 // The ioctl requests of wireless interfaces, and the last one of sockets.
 const firstWirelessRequest, lastWirelessRequest, lastSocketRequest = 0x8b00, 0x8bff, 0x89ff
 
@@ -135,4 +138,7 @@ var flagChangeRules = []rule{
 	notify(unix.SYS_MLOCKALL),
 	notify(unix.SYS_PKEY_MPROTECT),
 	notify(unix.SYS_MAP_SHADOW_STACK),
+	// for vm.VM.EndDirtyTracking
+	notify(unix.SYS_USERFAULTFD),
+	notify(unix.SYS_IOCTL, condition{1, bpf.JumpEqual, PagemapScanRequest}),
 }
