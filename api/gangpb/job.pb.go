@@ -1015,6 +1015,8 @@ type Publication struct {
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence" json:"sequence,omitempty"`
 	// The cut time of the first checkpoint in which files waited for one that is being overwritten, while they do.
 	BlockedTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=blocked_time,json=blockedTime" json:"blocked_time,omitempty"`
+	// The unpaused time of the job at that checkpoint.
+	BlockedUnpausedTime *durationpb.Duration `protobuf:"bytes,420,opt,name=blocked_unpaused_time,json=blockedUnpausedTime" json:"blocked_unpaused_time,omitempty"`
 	// Several hosts have failed at the newest attempt.
 	HasFailed bool `protobuf:"varint,7,opt,name=has_failed,json=hasFailed" json:"has_failed,omitempty"`
 	// As for the output, over all publications.
@@ -1095,6 +1097,13 @@ func (x *Publication) GetSequence() uint64 {
 func (x *Publication) GetBlockedTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.BlockedTime
+	}
+	return nil
+}
+
+func (x *Publication) GetBlockedUnpausedTime() *durationpb.Duration {
+	if x != nil {
+		return x.BlockedUnpausedTime
 	}
 	return nil
 }
@@ -2811,6 +2820,8 @@ type TimeAccount struct {
 	// Not a part of the total: an estimate of productive_seconds that never decreases. That field can,
 	// when a loss is measured again.
 	ProgressSeconds float64 `protobuf:"fixed64,9,opt,name=progress_seconds,json=progressSeconds" json:"progress_seconds,omitempty"`
+	// Not a part of the total: the time in which the ranks could run. The time limit and the job's other timers count it.
+	UnpausedSeconds float64 `protobuf:"fixed64,420,opt,name=unpaused_seconds,json=unpausedSeconds" json:"unpaused_seconds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2925,6 +2936,13 @@ func (x *TimeAccount) GetDirectorySeconds() float64 {
 func (x *TimeAccount) GetProgressSeconds() float64 {
 	if x != nil {
 		return x.ProgressSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetUnpausedSeconds() float64 {
+	if x != nil {
+		return x.UnpausedSeconds
 	}
 	return 0
 }
@@ -3134,14 +3152,15 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\"\n" +
 	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\x12:\n" +
 	"\tcondition\x18\x03 \x01(\x0e2\x1c.gang.v1.DependencyConditionR\tcondition\x12\"\n" +
-	"\ris_order_only\x18\x04 \x01(\bR\visOrderOnly\"\x9f\x03\n" +
+	"\ris_order_only\x18\x04 \x01(\bR\visOrderOnly\"\xef\x03\n" +
 	"\vPublication\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\x04R\fcheckpointId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x122\n" +
 	"\x15pending_checkpoint_id\x18\x04 \x01(\x04R\x13pendingCheckpointId\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12=\n" +
-	"\fblocked_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vblockedTime\x12\x1d\n" +
+	"\fblocked_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vblockedTime\x12N\n" +
+	"\x15blocked_unpaused_time\x18\xa4\x03 \x01(\v2\x19.google.protobuf.DurationR\x13blockedUnpausedTime\x12\x1d\n" +
 	"\n" +
 	"has_failed\x18\a \x01(\bR\thasFailed\x12\x1a\n" +
 	"\bwarnings\x18\b \x03(\tR\bwarnings\x12\x1d\n" +
@@ -3311,7 +3330,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\vincarnation\x18\xa2\x02 \x01(\x04R\vincarnation\x12(\n" +
 	"\x06outage\x18\xa3\x02 \x01(\v2\x0f.gang.v1.OutageR\x06outage\x12A\n" +
 	"\x0estall_duration\x18\xa7\x02 \x01(\v2\x19.google.protobuf.DurationR\rstallDuration\x123\n" +
-	"\x15rank_memory_mebibytes\x18\xa8\x02 \x03(\rR\x13rankMemoryMebibytes\"\x96\x04\n" +
+	"\x15rank_memory_mebibytes\x18\xa8\x02 \x03(\rR\x13rankMemoryMebibytes\"\xc2\x04\n" +
 	"\vTimeAccount\x12-\n" +
 	"\x12productive_seconds\x18\x01 \x01(\x01R\x11productiveSeconds\x12-\n" +
 	"\x12checkpoint_seconds\x18\x02 \x01(\x01R\x11checkpointSeconds\x12+\n" +
@@ -3324,7 +3343,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x10rollback_seconds\x18\x06 \x01(\x01R\x0frollbackSeconds\x12)\n" +
 	"\x10recovery_seconds\x18\a \x01(\x01R\x0frecoverySeconds\x12+\n" +
 	"\x11directory_seconds\x18\b \x01(\x01R\x10directorySeconds\x12)\n" +
-	"\x10progress_seconds\x18\t \x01(\x01R\x0fprogressSeconds\"\xca\x03\n" +
+	"\x10progress_seconds\x18\t \x01(\x01R\x0fprogressSeconds\x12*\n" +
+	"\x10unpaused_seconds\x18\xa4\x03 \x01(\x01R\x0funpausedSeconds\"\xca\x03\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
@@ -3440,62 +3460,63 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	31, // 14: gang.v1.JobSpec.stall_timeout:type_name -> google.protobuf.Duration
 	0,  // 15: gang.v1.Dependency.condition:type_name -> gang.v1.DependencyCondition
 	34, // 16: gang.v1.Publication.blocked_time:type_name -> google.protobuf.Timestamp
-	1,  // 17: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
-	4,  // 18: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
-	14, // 19: gang.v1.Job.owner:type_name -> gang.v1.Owner
-	3,  // 20: gang.v1.Job.state:type_name -> gang.v1.JobState
-	16, // 21: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
-	21, // 22: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
-	18, // 23: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	34, // 24: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	34, // 25: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	34, // 26: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
-	19, // 27: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
-	25, // 28: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	28, // 29: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	26, // 30: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
-	34, // 31: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
-	21, // 32: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
-	21, // 33: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
-	21, // 34: gang.v1.Job.pre_stall_checkpoint:type_name -> gang.v1.Checkpoint
-	35, // 35: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	36, // 36: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
-	34, // 37: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
-	12, // 38: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
-	23, // 39: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
-	37, // 40: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
-	9,  // 41: gang.v1.Job.publication:type_name -> gang.v1.Publication
-	3,  // 42: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	35, // 43: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	20, // 44: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	22, // 45: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	22, // 46: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	22, // 47: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
-	22, // 48: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	22, // 49: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	34, // 50: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	34, // 51: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	31, // 52: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	26, // 53: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	9,  // 54: gang.v1.Checkpoint.publication:type_name -> gang.v1.Publication
-	24, // 55: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	22, // 56: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
-	31, // 57: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	31, // 58: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	31, // 59: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	26, // 60: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	38, // 61: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
-	31, // 62: gang.v1.JobProgress.stall_duration:type_name -> google.protobuf.Duration
-	34, // 63: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	29, // 64: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	30, // 65: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	35, // 66: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	17, // 67: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	31, // 17: gang.v1.Publication.blocked_unpaused_time:type_name -> google.protobuf.Duration
+	1,  // 18: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
+	4,  // 19: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
+	14, // 20: gang.v1.Job.owner:type_name -> gang.v1.Owner
+	3,  // 21: gang.v1.Job.state:type_name -> gang.v1.JobState
+	16, // 22: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
+	21, // 23: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
+	18, // 24: gang.v1.Job.migration:type_name -> gang.v1.Migration
+	34, // 25: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	34, // 26: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	34, // 27: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	19, // 28: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
+	25, // 29: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
+	28, // 30: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	26, // 31: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	34, // 32: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
+	21, // 33: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
+	21, // 34: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
+	21, // 35: gang.v1.Job.pre_stall_checkpoint:type_name -> gang.v1.Checkpoint
+	35, // 36: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	36, // 37: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	34, // 38: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
+	12, // 39: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
+	23, // 40: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
+	37, // 41: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
+	9,  // 42: gang.v1.Job.publication:type_name -> gang.v1.Publication
+	3,  // 43: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	35, // 44: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	20, // 45: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	22, // 46: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	22, // 47: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	22, // 48: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
+	22, // 49: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	22, // 50: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	34, // 51: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	34, // 52: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	31, // 53: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	26, // 54: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	9,  // 55: gang.v1.Checkpoint.publication:type_name -> gang.v1.Publication
+	24, // 56: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	22, // 57: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
+	31, // 58: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	31, // 59: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	31, // 60: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	26, // 61: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	38, // 62: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
+	31, // 63: gang.v1.JobProgress.stall_duration:type_name -> google.protobuf.Duration
+	34, // 64: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	29, // 65: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	30, // 66: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	35, // 67: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	17, // 68: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }

@@ -3404,12 +3404,13 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x05Watch\x12\x17.gang.v1.JobIncarnation\x1a\x16.gang.worker.v1.Report0\x01\x12A\n" +
 	"\x0eCheckIntegrity\x12\x17.gang.v1.JobIncarnation\x1a\x16.google.protobuf.Empty\x12F\n" +
 	"\rListHostFiles\x12\x17.gang.v1.JobIncarnation\x1a\x1c.gang.worker.v1.HostFileList\x12E\n" +
-	"\fReadHostFile\x12#.gang.worker.v1.ReadHostFileRequest\x1a\x0e.gang.v1.Chunk0\x012\xa9\x02\n" +
+	"\fReadHostFile\x12#.gang.worker.v1.ReadHostFileRequest\x1a\x0e.gang.v1.Chunk0\x012\xf4\x02\n" +
 	"\x06Shared\x12G\n" +
 	"\aBarrier\x12\x1e.gang.worker.v1.BarrierRequest\x1a\x1c.gang.pmi.v1.BarrierResponse\x12E\n" +
 	"\tAppendLog\x12 .gang.worker.v1.AppendLogRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
 	"\tReadStdin\x12 .gang.worker.v1.ReadStdinRequest\x1a\x0e.gang.v1.Chunk\x12P\n" +
-	"\vCallGateway\x12\".gang.worker.v1.CallGatewayRequest\x1a\x1d.gang.vnet.v1.GatewayResponseB@Z7github.com/gang-cluster/gang/internal/protocol/workerpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\vCallGateway\x12\".gang.worker.v1.CallGatewayRequest\x1a\x1d.gang.vnet.v1.GatewayResponse\x12I\n" +
+	"\x11WatchUnpausedTime\x12\x17.gang.v1.JobIncarnation\x1a\x19.google.protobuf.Duration0\x01B@Z7github.com/gang-cluster/gang/internal/protocol/workerpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_protocol_workerpb_worker_proto_rawDescOnce sync.Once
@@ -3588,17 +3589,19 @@ var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
 	39, // 89: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
 	40, // 90: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
 	2,  // 91: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
-	28, // 92: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	33, // 93: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	64, // 94: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
-	36, // 95: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	65, // 96: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	66, // 97: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	64, // 98: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	65, // 99: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	67, // 100: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
-	92, // [92:101] is the sub-list for method output_type
-	83, // [83:92] is the sub-list for method input_type
+	48, // 92: gang.worker.v1.Shared.WatchUnpausedTime:input_type -> gang.v1.JobIncarnation
+	28, // 93: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	33, // 94: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	64, // 95: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
+	36, // 96: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	65, // 97: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	66, // 98: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	64, // 99: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	65, // 100: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	67, // 101: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
+	54, // 102: gang.worker.v1.Shared.WatchUnpausedTime:output_type -> google.protobuf.Duration
+	93, // [93:103] is the sub-list for method output_type
+	83, // [83:93] is the sub-list for method input_type
 	83, // [83:83] is the sub-list for extension type_name
 	83, // [83:83] is the sub-list for extension extendee
 	0,  // [0:83] is the sub-list for field type_name

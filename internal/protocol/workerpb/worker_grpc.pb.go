@@ -14,6 +14,7 @@ import (
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	emptypb "google.golang.org/protobuf/types/known/emptypb"
 )
 
@@ -296,10 +297,11 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Shared_Barrier_FullMethodName     = "/gang.worker.v1.Shared/Barrier"
-	Shared_AppendLog_FullMethodName   = "/gang.worker.v1.Shared/AppendLog"
-	Shared_ReadStdin_FullMethodName   = "/gang.worker.v1.Shared/ReadStdin"
-	Shared_CallGateway_FullMethodName = "/gang.worker.v1.Shared/CallGateway"
+	Shared_Barrier_FullMethodName           = "/gang.worker.v1.Shared/Barrier"
+	Shared_AppendLog_FullMethodName         = "/gang.worker.v1.Shared/AppendLog"
+	Shared_ReadStdin_FullMethodName         = "/gang.worker.v1.Shared/ReadStdin"
+	Shared_CallGateway_FullMethodName       = "/gang.worker.v1.Shared/CallGateway"
+	Shared_WatchUnpausedTime_FullMethodName = "/gang.worker.v1.Shared/WatchUnpausedTime"
 )
 
 // SharedClient is the client API for Shared service.
@@ -314,6 +316,8 @@ type SharedClient interface {
 	// ReadStdin waits for data. An empty chunk is the end of the input.
 	ReadStdin(ctx context.Context, in *ReadStdinRequest, opts ...grpc.CallOption) (*gangpb.Chunk, error)
 	CallGateway(ctx context.Context, in *CallGatewayRequest, opts ...grpc.CallOption) (*vnetpb.GatewayResponse, error)
+	// WatchUnpausedTime regularly sends the coordinator's clock of the time in which the ranks could run.
+	WatchUnpausedTime(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (grpc.ServerStreamingClient[durationpb.Duration], error)
 }
 
 type sharedClient struct {
@@ -364,6 +368,25 @@ func (c *sharedClient) CallGateway(ctx context.Context, in *CallGatewayRequest, 
 	return out, nil
 }
 
+func (c *sharedClient) WatchUnpausedTime(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (grpc.ServerStreamingClient[durationpb.Duration], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Shared_ServiceDesc.Streams[0], Shared_WatchUnpausedTime_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[gangpb.JobIncarnation, durationpb.Duration]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Shared_WatchUnpausedTimeClient = grpc.ServerStreamingClient[durationpb.Duration]
+
 // SharedServer is the server API for Shared service.
 // All implementations must embed UnimplementedSharedServer
 // for forward compatibility.
@@ -376,6 +399,8 @@ type SharedServer interface {
 	// ReadStdin waits for data. An empty chunk is the end of the input.
 	ReadStdin(context.Context, *ReadStdinRequest) (*gangpb.Chunk, error)
 	CallGateway(context.Context, *CallGatewayRequest) (*vnetpb.GatewayResponse, error)
+	// WatchUnpausedTime regularly sends the coordinator's clock of the time in which the ranks could run.
+	WatchUnpausedTime(*gangpb.JobIncarnation, grpc.ServerStreamingServer[durationpb.Duration]) error
 	mustEmbedUnimplementedSharedServer()
 }
 
@@ -397,6 +422,9 @@ func (UnimplementedSharedServer) ReadStdin(context.Context, *ReadStdinRequest) (
 }
 func (UnimplementedSharedServer) CallGateway(context.Context, *CallGatewayRequest) (*vnetpb.GatewayResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CallGateway not implemented")
+}
+func (UnimplementedSharedServer) WatchUnpausedTime(*gangpb.JobIncarnation, grpc.ServerStreamingServer[durationpb.Duration]) error {
+	return status.Error(codes.Unimplemented, "method WatchUnpausedTime not implemented")
 }
 func (UnimplementedSharedServer) mustEmbedUnimplementedSharedServer() {}
 func (UnimplementedSharedServer) testEmbeddedByValue()                {}
@@ -491,6 +519,17 @@ func _Shared_CallGateway_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shared_WatchUnpausedTime_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(gangpb.JobIncarnation)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SharedServer).WatchUnpausedTime(m, &grpc.GenericServerStream[gangpb.JobIncarnation, durationpb.Duration]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Shared_WatchUnpausedTimeServer = grpc.ServerStreamingServer[durationpb.Duration]
+
 // Shared_ServiceDesc is the grpc.ServiceDesc for Shared service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -515,6 +554,12 @@ var Shared_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Shared_CallGateway_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WatchUnpausedTime",
+			Handler:       _Shared_WatchUnpausedTime_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "internal/protocol/workerpb/worker.proto",
 }

@@ -579,8 +579,10 @@ type JobRecord struct {
 	// The request IDs of the newest signals, newest last.
 	SignalRequestIds []string `protobuf:"bytes,51,rep,name=signal_request_ids,json=signalRequestIds" json:"signal_request_ids,omitempty"`
 	// The warning signal for the current time limit has been accepted.
-	IsWarned    bool                `protobuf:"varint,52,opt,name=is_warned,json=isWarned" json:"is_warned,omitempty"`
-	StepHistory *gangpb.StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory" json:"step_history,omitempty"`
+	IsWarned bool `protobuf:"varint,52,opt,name=is_warned,json=isWarned" json:"is_warned,omitempty"`
+	// The time limit for which is_warned was set.
+	WarnedTimeLimit *durationpb.Duration `protobuf:"bytes,53,opt,name=warned_time_limit,json=warnedTimeLimit" json:"warned_time_limit,omitempty"`
+	StepHistory     *gangpb.StepHistory  `protobuf:"bytes,90,opt,name=step_history,json=stepHistory" json:"step_history,omitempty"`
 	// An administrator submitted the job or last set its priority, so it may preempt the jobs of any user.
 	HasAdminPriority bool `protobuf:"varint,120,opt,name=has_admin_priority,json=hasAdminPriority" json:"has_admin_priority,omitempty"`
 	// The newest cut that is known to be aborted. No generation up to it commits.
@@ -771,6 +773,13 @@ func (x *JobRecord) GetIsWarned() bool {
 		return x.IsWarned
 	}
 	return false
+}
+
+func (x *JobRecord) GetWarnedTimeLimit() *durationpb.Duration {
+	if x != nil {
+		return x.WarnedTimeLimit
+	}
+	return nil
 }
 
 func (x *JobRecord) GetStepHistory() *gangpb.StepHistory {
@@ -1232,7 +1241,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
 	"quarantine\x127\n" +
-	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\x8c\r\n" +
+	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xd3\r\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1254,7 +1263,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"state_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\tstateTime\x12'\n" +
 	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\x12,\n" +
 	"\x12signal_request_ids\x183 \x03(\tR\x10signalRequestIds\x12\x1b\n" +
-	"\tis_warned\x184 \x01(\bR\bisWarned\x127\n" +
+	"\tis_warned\x184 \x01(\bR\bisWarned\x12E\n" +
+	"\x11warned_time_limit\x185 \x01(\v2\x19.google.protobuf.DurationR\x0fwarnedTimeLimit\x127\n" +
 	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x12,\n" +
 	"\x12has_admin_priority\x18x \x01(\bR\x10hasAdminPriority\x12C\n" +
 	"\x12aborted_generation\x18\x8c\x01 \x01(\v2\x13.gang.v1.GenerationR\x11abortedGeneration\x122\n" +
@@ -1363,20 +1373,21 @@ var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	9,  // 22: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
 	20, // 23: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
 	14, // 24: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	21, // 25: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
-	22, // 26: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
-	8,  // 27: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
-	14, // 28: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
-	22, // 29: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
-	6,  // 30: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
-	23, // 31: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
-	6,  // 32: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
-	14, // 33: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	20, // 25: gang.state.v1.JobRecord.warned_time_limit:type_name -> google.protobuf.Duration
+	21, // 26: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
+	22, // 27: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
+	8,  // 28: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
+	14, // 29: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
+	22, // 30: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
+	6,  // 31: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
+	23, // 32: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	6,  // 33: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	14, // 34: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
