@@ -5,8 +5,8 @@ If the victim is a child whose status the rank ignores, the job succeeded withou
 
 Cause: A cgroup's `oom_kill` counts kills by any OOM killer. The default staging memory, half of the reserved 9 GiB, also did not fit beside it.
 
-Fix: A kill in a slot that never met its own limit (`oom` in cgroup v2, `memory.failcnt` in v1) is the host's fault. It restarts the job, and no cut saves the VM. The default staging memory leaves an eighth of the machine.
+Fix: A kill in a slot that never met its own limit (`oom` in cgroup v2; in v1, more events of `memory.oom_control` than its parent) is the host's fault. It restarts the job, and no cut saves the VM. The default staging memory leaves an eighth of the machine.
 
-Limit: In cgroup v1, page cache that once met the slot's limit makes a later kill count as the rank's own.
+The first fix used `memory.failcnt` in v1, so page cache that once met the slot's limit made a later kill count as the rank's own. That remains only on a kernel without those events. They cost two descriptors for each slot.
 
-Tests: test/regression/checkpoints/host-out-of-memory-fails-job/check.
+Tests: `TestKillAboveASlotThatPageCacheHasFilledIsNotItsOwn`, test/regression/checkpoints/host-out-of-memory-fails-job/check.

@@ -28,6 +28,7 @@ type processGroup struct {
 	oomKills int64         // likewise
 	// hasReachedLimit is set if the kills may be due to the group's own memory limit.
 	hasReachedLimit bool
+	oomEvents       *oomEvents // nil unless the group is a slot in cgroup v1
 }
 
 // rootProcess includes the start time, because a PID can be reused.
@@ -101,6 +102,9 @@ func (g *processGroup) countOOMKills() int64 {
 	hasReachedLimit := count > 0 && g.cgroup.hasReachedMemoryLimit()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if hasReachedLimit && g.oomEvents != nil {
+		hasReachedLimit = g.oomEvents.hasOwnEvent()
+	}
 	g.oomKills, g.hasReachedLimit = max(g.oomKills, count), g.hasReachedLimit || hasReachedLimit
 	return g.oomKills
 }
@@ -124,6 +128,11 @@ func (g *processGroup) remove() (err error) {
 	g.getCPUTime()
 	g.cpuCounter.close()
 	g.countOOMKills()
+	if g.oomEvents != nil {
+		g.mu.Lock()
+		g.oomEvents.close()
+		g.mu.Unlock()
+	}
 	for _, h := range g.cgroup {
 		if isOwnedGroup(h.directory) {
 			err = errors.Join(err, removeCgroup(h.directory))

@@ -63,3 +63,24 @@ func TestFreedPartsOfHugePagesAreReclaimable(t *testing.T) {
 		}
 	}
 }
+
+func TestKillAboveASlotThatPageCacheHasFilledIsNotItsOwn(t *testing.T) {
+	requireController(t, "memory.limit_in_bytes", "memory.max")
+	z := mustOpen(t, newConfig(t), findHierarchies())
+	slot, err := z.Reserve(1, 64<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "input")
+	if err := startScript(t, fmt.Sprintf("truncate -s 128M %[1]s && cat %[1]s >/dev/null && rm %[1]s", path), slot.Attach).Wait(); err != nil {
+		t.Fatal(err)
+	}
+	if err := z.cgroups.reserved.limitMemory(16 << 20); err != nil {
+		t.Fatal(err)
+	}
+	err = startScript(t, "exec dd if=/dev/zero of=/dev/null bs=32M count=1", slot.Attach).Wait()
+	slot.Release()
+	if err == nil || !slot.WasKilledBelowLimit() {
+		t.Errorf("exit error is %v and WasKilledBelowLimit is %t, expected a kill at the zone's limit", err, slot.WasKilledBelowLimit())
+	}
+}

@@ -135,6 +135,9 @@ func (s *Slot) createCgroup() error {
 	_ = group.limitMemory(s.memoryBytes)
 	_ = group.protectMemory(s.memoryBytes)
 	_ = group.limitTasks(maxTasksPerGroup)
+	s.group.mu.Lock()
+	defer s.group.mu.Unlock()
+	s.group.oomEvents = watchOOMEvents(group)
 	return nil
 }
 
