@@ -16,7 +16,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,$(shell command -v sudo))
 RACE_PACKAGES := ./api/... ./internal/...
 # It names the tests that were skipped unexpectedly. With STRICT=1, they fail the target.
 CHECK_SKIPS := go run ./scripts/checkskips $(if $(STRICT),-strict)
-QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-topology test-qemu-zones test-qemu-huge-pages test-qemu-sandbox
+QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-topology test-qemu-zones test-qemu-huge-pages test-qemu-restore test-qemu-pagemap test-qemu-sandbox
 
 .PHONY: $(QEMU_TARGETS) test-qemu build-qemu setup-qemu test-broken-simulation test-broken-faults
 .PHONY: audit test-regression test-regression-idle
@@ -75,7 +75,16 @@ test-qemu-sandbox: build-qemu
 
 # A guest that has just booted has free huge pages, which a busy machine can lack.
 test-qemu-huge-pages: build-qemu
-	TOPOLOGY=numa test/qemu/run test/qemu/check-unit-tests build/memory.test -test.run 'HugePages|Collapse'
+	TOPOLOGY=numa test/qemu/run test/qemu/check-unit-tests build/memory.test -test.run 'HugePages|Collapse|Merge' -memory.seeds 1
+
+# The guest's huge page mode is "always", and it has UFFDIO_MOVE.
+test-qemu-restore: build-qemu
+	cd internal/runtime/vm && TOPOLOGY=numa $(CURDIR)/test/qemu/run $(CURDIR)/test/qemu/check-unit-tests $(CURDIR)/build/vm.test \
+		-test.run 'TestLoadGivesHugePages|TestLoadTakesNoMoreMemory/^sparse$$'
+
+# Linux 6.1 has no dirty tracking, and does not tell the zero page from others.
+test-qemu-pagemap: build-qemu
+	test/qemu/run test/qemu/check-unit-tests build/memory.test -test.run 'MovesAndMerges|NoZeroPage/pagemap' -memory.seeds 1
 
 test-qemu-topology: build-qemu
 	TOPOLOGY=numa test/qemu/run test/qemu/check-topology
@@ -90,6 +99,7 @@ build-qemu: setup-qemu deb examples
 	go test -c -o build/zone.test ./internal/host/zone
 	go test -c -o build/sandbox.test ./internal/runtime/vm/sandbox
 	go test -c -o build/memory.test ./internal/runtime/vm/memory
+	go test -c -o build/vm.test ./internal/runtime/vm
 	go test -c -tags numa -o build/zone_numa.test ./internal/host/zone
 
 test-race: ## Run the packages' tests under the race detector

@@ -7,6 +7,6 @@ Cause: the load's first store to each chunk allocated 2 MiB. On a host whose hug
 Fix: a restorer runs with `PR_SET_THP_DISABLE`, which overrides the advice and the host's mode for all page sizes. A load lifts it only while it writes the chunks that the image fills entirely, and the last step of a restore sets the
 guest's own mode. Applying the advice after the load was rejected: it does not help under `always`, and a move has several loads.
 
-Tests: `TestLoadTakesNoMoreMemoryThanTheSavedVM`, which `make test-qemu-huge-pages` also runs under `always`; `test/regression/memory/sparse-huge-page-advice-unrestorable`.
+Tests: `TestLoadTakesNoMoreMemoryThanTheSavedVM`, which `make test-qemu-restore` also runs under `always`; `test/regression/memory/sparse-huge-page-advice-unrestorable`.
 
 Cost: a load writes the full chunks and then the rest, no longer both at once. A huge page that held a page of zeros comes back as small pages, also in a mapping with the advice, until khugepaged or the agent collapses it.

@@ -13,6 +13,10 @@ import (
 
 // storeWithoutFault is a write that leaves the protection of its page as it is, like that of a device.
 func (f *fixture) storeWithoutFault(address, value uint64) {
+	if f.tracker.userfaultfd == nil {
+		f.fill(address, pageSize, value)
+		return
+	}
 	space, err := openAddressSpace(f.process.Pid, os.O_RDONLY)
 	check(f.t, err)
 	defer space.close()
