@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
@@ -25,15 +26,22 @@ func (c *Core) recordAbortedCut(j *job, request *gangpb.PlanCheckpointRequest) {
 	c.saveJob(j)
 }
 
-// dropSurplusCopies gives up the copies that repairs made for holders that have returned. The caller saves the job.
+// dropSurplusCopies gives up the copies that repairs made for holders that have returned, or before a restart elsewhere. The caller saves the job.
 func (c *Core) dropSurplusCopies(j *job) {
 	for key, image := range iterateJobImages(j.Job) {
 		reliable := slices.DeleteFunc(c.repair.listCountedHolders(image), func(name string) bool {
 			return !c.isHostLive(name) || j.verifications[heldCopy{key, name}].isRequired
 		})
-		if len(reliable) <= requiredCopyCount || c.repair.copies.contains(j, key) || c.spansRacks(reliable) && !c.spansRacks(reliable[:requiredCopyCount]) {
+		if len(reliable) <= requiredCopyCount || c.repair.copies.contains(j, key) {
 			continue
 		}
+		// The rank's host needs its blocks anyway. The second copy is in another rack, if one is.
+		slices.SortStableFunc(reliable, func(a, b string) int {
+			return scheduler.CompareTrueFirst(a == j.findRestoredHost(key), b == j.findRestoredHost(key))
+		})
+		slices.SortStableFunc(reliable[1:], func(a, b string) int {
+			return scheduler.CompareTrueFirst(c.getRack(a) != c.getRack(reliable[0]), c.getRack(b) != c.getRack(reliable[0]))
+		})
 		for _, name := range reliable[requiredCopyCount:] {
 			image.Holders = slices.DeleteFunc(image.Holders, func(holder *gangpb.Holder) bool { return holder.GetHost() == name })
 			j.record.SurplusCopies = append(j.record.SurplusCopies, &statepb.SurplusCopy{Host: name, Reference: image.GetReference()})

@@ -44,7 +44,7 @@ func (e diskEntry) getPendingBytes() int64 { return max(e.getPeakBytes()-e.store
 
 // getReusableBytes returns what the job has stored or is charged for, beyond its checkpoints and their repairs.
 func (e diskEntry) getReusableBytes() int64 {
-	return max(e.getPeakBytes(), e.storedBytes) - min(e.keptBytes, e.storedBytes) - e.repairBytes
+	return max(max(e.getPeakBytes(), e.storedBytes)-e.keptBytes-e.repairBytes, 0)
 }
 
 // diskAccount is the account of one host.
@@ -152,7 +152,8 @@ func (c *Core) buildDiskNeed(j *job) scheduler.DiskNeed {
 	if !need.IsUnmeasured {
 		need.Images = j.listImageSizes()
 	}
-	if j.GetIncarnation() == 0 {
+	// A job that has found a disk full waits until its host has really freed the space.
+	if j.GetIncarnation() == 0 || !j.isPlaced() && j.GetCause().GetKind() == gangpb.CauseDiskFull {
 		return need
 	}
 	need.GetCredit = func(name string) int64 {
@@ -182,7 +183,7 @@ func (c *Core) releaseReplicaCharges(cluster *scheduler.Cluster, j *job) {
 // setDiskWaitReason records why the job's save waits for disk space, or that it does not.
 func (c *Core) setDiskWaitReason(j *job, reason string) {
 	if j.disk.waitReason != reason {
-		j.disk.waitReason = reason
+		j.disk.waitReason, j.intactRecord = reason, nil
 		c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
 	}
 }

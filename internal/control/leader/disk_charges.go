@@ -117,17 +117,24 @@ func (c *Core) recordFullDisk(j *job, name string) {
 		return
 	}
 	c.refreshDiskCharges()
-	entry := h.disk.entries[j.GetId()]
-	spaceBytes := clampBytes(h.load.GetStoreFreeBytes()) + max(entry.storedBytes-entry.keptBytes, 0)
-	var hostBytes, totalBytes, changeBytes int64
+	spaceBytes := clampBytes(h.load.GetStoreFreeBytes())
+	if entry := h.disk.entries[j.GetId()]; j.GetState() == stateRunning {
+		// The aborted cuts had that space. A restore may have begun before the release of an earlier checkpoint.
+		spaceBytes += max(entry.storedBytes-entry.keptBytes, 0)
+	}
+	var hostBytes, missingBytes, totalBytes, changeBytes int64
 	for index, size := range j.listImageSizes() {
 		totalBytes, changeBytes = totalBytes+size.Bytes, changeBytes+size.ChangeBytes
-		if j.GetRanks()[index].GetHost() == name {
-			hostBytes += size.Bytes
+		if j.GetRanks()[index].GetHost() != name {
+			continue
+		}
+		hostBytes += size.Bytes
+		if image := findImage(j.GetCheckpoint(), imageName(index)); !isHolder(image, name) {
+			missingBytes += clampBytes(image.GetSizeBytes())
 		}
 	}
 	if hostBytes > 0 {
-		ratio := min(excessFactor*float64(spaceBytes)/float64(hostBytes), 1)
+		ratio := min((excessFactor*float64(spaceBytes)-float64(missingBytes))/float64(hostBytes), 1)
 		j.record.ChangeBytes = proto.Uint64(uint64(max(changeBytes, int64(ratio*float64(totalBytes)))))
 	}
 }

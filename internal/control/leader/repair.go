@@ -23,6 +23,8 @@ const (
 	maxHolderCount = 4
 
 	repairRetryDelay = time.Second
+	// rackRepairDelay is how long a recovering job waits before it gets a third copy only for another rack.
+	rackRepairDelay = 10 * time.Second
 	// failedCopyAvoidance is how long repairs prefer other hosts after one failed to take a copy.
 	failedCopyAvoidance = 30 * time.Second
 	// A copy may take minCopyTimeout plus its size at minCopyBytesPerSecond. That is only a backstop, and less
@@ -123,17 +125,44 @@ func (r *repairer) repairImages() {
 			if len(r.copies) >= maxCopyCount {
 				return
 			}
-			// The next checkpoint of a placed job gets two racks from its plan.
-			isDue := r.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && r.isInOneRack(image)
-			if isDue && r.hasReached(j.repairAt) && !r.copies.contains(j, key) && r.findStandbyHost(j, key, image) == nil {
+			// The next checkpoint of a job that runs, or is about to, gets two racks from its plan.
+			isDue := r.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && r.isInOneRack(image) &&
+				(!j.takesCuts() || r.hasReached(j.waitingSince+rackRepairDelay))
+			unlistedHost := r.findUnlistedHolder(j, key, image)
+			switch {
+			case !isDue && unlistedHost == nil || !r.hasReached(j.repairAt) || r.copies.contains(j, key) || r.findStandbyHost(j, key, image) != nil:
+			case isDue:
 				r.startRepair(getTargets(), j, key, image)
+			case !slices.Contains(r.copies.listBusyHosts(), unlistedHost.name):
+				r.startCopy(j, key, image, unlistedHost, r.listLiveHolders(image))
 			}
-			isIntact = isIntact && !isDue
+			isIntact = isIntact && !isDue && unlistedHost == nil
 		}
 		if j.intactRecord = nil; isIntact {
 			j.intactRecord = j.saved
 		}
 	}
+}
+
+// findRestoredHost returns the host that has restored the image with key and still runs its rank, or "".
+func (j *job) findRestoredHost(key imageKey) string {
+	if key.name < 0 || j.GetState() != stateRunning || key.incarnation == j.GetIncarnation() || j.record.GetCommittedMigrationOperation() > 0 ||
+		key.findCheckpoint(j.Job) != j.GetCheckpoint() {
+		return ""
+	}
+	return j.GetRanks()[key.name].GetHost()
+}
+
+// findUnlistedHolder returns the host that has restored image without holding it, if the job lacks disk space, or else nil.
+// A pin there takes no space, and makes another copy surplus.
+func (r *repairer) findUnlistedHolder(j *job, key imageKey, image *gangpb.SavedImage) *host {
+	if j.disk.waitReason == "" {
+		return nil
+	}
+	if h := r.hostsByName[j.findRestoredHost(key)]; h != nil && h.isLive() && r.isHostCounted(h) && !isHolder(image, h.name) {
+		return h
+	}
+	return nil
 }
 
 // isCounted reports whether holder counts toward requiredCopyCount.
@@ -230,6 +259,9 @@ func (r *repairer) startRepair(targets repairTargets, j *job, key imageKey, imag
 		IsInactive:    !j.takesCuts(),
 		ExcludedHosts: slices.Concat(holders, busy),
 		AvoidHosts:    targets.avoidHosts,
+	}
+	if !r.needsRepair(image) {
+		request.MinFit = scheduler.FitsLaterCuts
 	}
 	if j.takesCuts() && key.name >= 0 {
 		request.Size.ChangeBytes = j.estimateChangeBytes(request.Size.Bytes)

@@ -48,6 +48,14 @@ func (d Disk) EstimateImageBytes(memoryBytes, hostMemoryBytes int64) int64 {
 	return int64(float64(memoryBytes) * min(share, 1))
 }
 
+// estimateFreeSlotBytes returns what new ranks in all the host's free slots would need.
+func (h *Host) estimateFreeSlotBytes() int64 {
+	if h.Used.CPUs >= h.Capacity.CPUs {
+		return 0
+	}
+	return NewUnmeasuredSize(h.Disk.EstimateImageBytes(h.Capacity.MemoryBytes-h.Used.MemoryBytes, h.Capacity.MemoryBytes)).GetPeakBytes()
+}
+
 // DiskNeed is what the ranks of a Request need on their hosts' disks. The zero value is nothing.
 type DiskNeed struct {
 	// IsUnmeasured is set for a job without images.

@@ -16,7 +16,7 @@ type DiskFit int
 // The values of DiskFit.
 const (
 	DoesNotFit DiskFit = iota
-	// FitsNextCut means that the room takes the copy, but not its later changes.
+	// FitsNextCut means that the room takes the copy, but not also its later changes and the ranks of the free slots.
 	FitsNextCut
 	FitsLaterCuts
 )
@@ -51,6 +51,8 @@ type replicaGroup struct {
 	ReplicaRequest
 	imageCount      int
 	preferred, host *Host
+	// ignoresLaterCuts is set if the group is charged only for its next cut.
+	ignoresLaterCuts bool
 }
 
 func (c *Cluster) newReplicaGroup(request ReplicaRequest) *replicaGroup {
@@ -74,18 +76,30 @@ func (g *replicaGroup) getHeldBytes(host *Host) int64 {
 	return 0
 }
 
+// computeMissingBytes returns what host has yet to store for the next cut, and at the peak of later ones.
+func (g *replicaGroup) computeMissingBytes(host *Host) (nextBytes, peakBytes int64) {
+	heldBytes := g.getHeldBytes(host)
+	peakBytes = max(g.Size.GetPeakBytes()-heldBytes, 0)
+	if nextBytes = min(g.Size.Bytes-heldBytes+min(g.Size.ChangeBytes, heldBytes), peakBytes); g.ignoresLaterCuts {
+		return nextBytes, nextBytes
+	}
+	return nextBytes, peakBytes
+}
+
 func (g *replicaGroup) computeFit(host *Host) DiskFit {
-	heldBytes, roomBytes := g.getHeldBytes(host), host.Disk.RoomBytes
+	roomBytes := host.Disk.RoomBytes
 	if g.LeavesReserve {
 		roomBytes -= host.Disk.ReserveBytes
 	}
-	switch missingBytes := g.Size.GetPeakBytes() - heldBytes; {
-	case !host.Disk.IsKnown || heldBytes > 0 && missingBytes <= 0 || roomBytes >= max(missingBytes, minRoomBytes):
+	switch nextBytes, peakBytes := g.computeMissingBytes(host); {
+	case !host.Disk.IsKnown || g.getHeldBytes(host) > 0 && peakBytes == 0:
 		return FitsLaterCuts
-	case roomBytes >= max(g.Size.Bytes-heldBytes+min(g.Size.ChangeBytes, heldBytes), minRoomBytes):
-		return FitsNextCut
+	case roomBytes < max(nextBytes, minRoomBytes):
+		return DoesNotFit
+	case g.ignoresLaterCuts || roomBytes >= peakBytes+host.estimateFreeSlotBytes():
+		return FitsLaterCuts
 	}
-	return DoesNotFit
+	return FitsNextCut
 }
 
 // The costs of a replica host. Each outweighs any sum of the later ones.
@@ -108,9 +122,24 @@ func (g *replicaGroup) computeHostCost(host *Host) (cost int64, isEligible bool)
 // charge adds the group's copies to its host if sign is +1, and subtracts them if sign is -1.
 func (g *replicaGroup) charge(sign int) {
 	if g.host != nil {
+		_, peakBytes := g.computeMissingBytes(g.host)
 		g.host.ReplicaCount += sign * g.imageCount
-		g.host.Disk.RoomBytes -= int64(sign) * max(g.Size.GetPeakBytes()-g.getHeldBytes(g.host), 0)
+		g.host.Disk.RoomBytes -= int64(sign) * peakBytes
 	}
+}
+
+func (g *replicaGroup) moveTo(host *Host) {
+	g.charge(-1)
+	g.host = host
+	g.charge(+1)
+}
+
+func (g *replicaGroup) isOvercommitted() bool {
+	return g.host != nil && g.host.Disk.IsKnown && g.host.Disk.RoomBytes < 0
+}
+
+func (g *replicaGroup) mayMoveTo(host *Host) bool {
+	return g.RequiredHost == "" && !slices.Contains(g.ExcludedHosts, host.Name) && !slices.Contains(g.AvoidHosts, host.Name)
 }
 
 // SelectReplica returns the host for the copy and charges it, or returns nil. A disk with room matters most, and
@@ -183,6 +212,45 @@ func (c *Cluster) FindMaxCopyBytes() (maxBytes int64) {
 // requests of one source differ only in their sizes, Holders, PreferredHosts and RequiredHost. The result for a request that no host can serve is nil.
 func (c *Cluster) SelectReplicas(requests []ReplicaRequest) []*Host {
 	groups, groupIndexes := c.groupReplicaRequests(requests)
+	c.assignGroups(groups)
+	if slices.ContainsFunc(groups, (*replicaGroup).isOvercommitted) {
+		// One commit frees the previous checkpoint, after which the next plan can do better.
+		for _, group := range groups {
+			group.moveTo(nil)
+			group.ignoresLaterCuts = true
+		}
+		c.assignGroups(groups)
+		c.useRoomOfSources(groups)
+	}
+	hosts := make([]*Host, len(requests))
+	for index, groupIndex := range groupIndexes {
+		hosts[index] = groups[groupIndex].host
+	}
+	return hosts
+}
+
+// useRoomOfSources helps a group for which only its own source has room: another group goes there, and leaves it its host.
+func (c *Cluster) useRoomOfSources(groups []*replicaGroup) {
+	for _, group := range groups {
+		source, previous := c.FindHost(group.ExcludedHosts[0]), group.host
+		if !group.isOvercommitted() || source == nil || source.Disk.RoomBytes < minRoomBytes {
+			continue
+		}
+		for _, other := range groups {
+			target := other.host
+			if target == nil || target == previous || other.computeFit(source) == DoesNotFit || !other.mayMoveTo(source) || !group.mayMoveTo(target) {
+				continue
+			}
+			if other.moveTo(source); group.computeFit(target) != DoesNotFit {
+				group.moveTo(target)
+				break
+			}
+			other.moveTo(target)
+		}
+	}
+}
+
+func (c *Cluster) assignGroups(groups []*replicaGroup) {
 	// The copies that can stay where they are get the room first.
 	for _, hasPreferred := range []bool{true, false} {
 		for _, group := range groups {
@@ -197,17 +265,10 @@ func (c *Cluster) SelectReplicas(requests []ReplicaRequest) []*Host {
 		if previous := group.host; previous != nil && group.preferred == nil {
 			group.charge(-1)
 			if c.selectGroupReplica(group); group.host.ReplicaCount >= previous.ReplicaCount+group.imageCount {
-				group.charge(-1)
-				group.host = previous
-				group.charge(+1)
+				group.moveTo(previous)
 			}
 		}
 	}
-	hosts := make([]*Host, len(requests))
-	for index, groupIndex := range groupIndexes {
-		hosts[index] = groups[groupIndex].host
-	}
-	return hosts
 }
 
 // groupReplicaRequests returns the groups, and the index of each request's. The requests of a group have the same preferred host, or none.

@@ -28,7 +28,8 @@ func (r *MigrationRequest) HasDiskRoom(host *Host) bool {
 			missingCount--
 		}
 	}
-	return !host.Disk.IsKnown || int64(missingCount)*r.RankDiskBytes <= max(host.Disk.RoomBytes, 0)
+	// The room of a holder is negative if the changes of its copies do not fit.
+	return !host.Disk.IsKnown || r.RankDiskBytes == 0 || int64(max(missingCount, 0))*r.RankDiskBytes <= host.Disk.RoomBytes
 }
 
 // SelectDestination returns the quietest host with room for all the ranks, or nil. Among equal ones it
