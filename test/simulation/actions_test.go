@@ -220,7 +220,12 @@ func (t *action) prepareRanks(description *gangpb.Job) {
 		}
 		t.restoreImages(description, saved, func(images []*image) {
 			for position, restored := range images[:min(len(images), len(indexes))] {
-				findRank(t.members, indexes[position]).load(restored, saved[position])
+				r := findRank(t.members, indexes[position])
+				if err := t.host.store.storeRestoredImage(r, restored); err != nil {
+					t.finish(err)
+					return
+				}
+				r.load(restored, saved[position])
 			}
 			t.finish(nil)
 		})
@@ -296,7 +301,10 @@ func (t *action) saveImages(plan *gangpb.CheckpointPlan) {
 		return t.pinOnTwoHosts(taken, t.hostsByName[replica], complete)
 	}
 	for _, taken := range t.current.snapshots {
-		saved := save(t.takeImage(taken.state, nil), plan.RankReplicas[taken.rank.index])
+		rankImage := t.takeImage(taken.state, nil)
+		rankImage.blocks = t.target.job.getBlocks(taken.rank.index)
+		saved := save(rankImage, plan.RankReplicas[taken.rank.index])
+		t.result.StoredBytes += rankImage.blocks.changedBytes
 		saved.SignalSequence = taken.signalSequence
 		t.result.Images = append(t.result.Images, &workerpb.RankImage{Rank: uint32(taken.rank.index), Image: saved})
 	}
@@ -312,7 +320,7 @@ func (t *action) saveImages(plan *gangpb.CheckpointPlan) {
 
 // pinOnTwoHosts returns a description of taken that is valid once complete is called with nil.
 func (a *agent) pinOnTwoHosts(taken *image, replica *host, complete func(error)) *gangpb.SavedImage {
-	saved, local := &gangpb.SavedImage{Reference: taken.reference}, a.host.store
+	saved, local := &gangpb.SavedImage{Reference: taken.reference, SizeBytes: taken.blocks.getSize()}, a.host.store
 	a.schedule(a.process, max(a.drawDiskTime(local), a.drawDiskTime(replica.store)), func() {
 		if err := local.addPin(a.now, taken, taken.generation); errors.Is(err, store.ErrWiped) {
 			complete(stepfailure.New(workerpb.Broken, err))

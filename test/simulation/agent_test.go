@@ -97,6 +97,7 @@ func (a *agent) sendHeartbeat() {
 	if len(open.jobIDs) != len(a.host.store.jobIDs) {
 		open.jobIDs, report.StoredJobs = a.host.store.jobIDs, &gangpb.StoredJobs{JobIds: a.host.store.jobIDs}
 	}
+	a.addDiskUsage(report)
 	open.send(&a.host.node, open.term.process, func() {
 		var err error
 		if open.id != 0 && open.term.apply(func() { err = open.term.core.Report(a.host.name, open.id, report) }) {
@@ -132,8 +133,9 @@ func (a *agent) openSession() {
 	report := &gangpb.HostReport{Health: a.buildHealth(), Load: a.getLoad(), StoredJobs: &gangpb.StoredJobs{JobIds: open.jobIDs}, Description: &gangpb.HostDescription{
 		ProtocolVersion: gangpb.ClusterProtocolVersion,
 		Name:            a.host.name, Address: &gangpb.HostAddress{Control: a.host.name}, StoreId: open.storeID, InstanceId: a.instanceID,
-		ReservedCpuCount: uint32(a.slotsPerHost), ReservedMemoryBytes: 1 << 40, Rack: a.host.rack, Labels: a.host.labels,
+		ReservedCpuCount: uint32(a.slotsPerHost), ReservedMemoryBytes: a.hostMemoryBytes, Rack: a.host.rack, Labels: a.host.labels,
 	}}
+	a.addDiskUsage(report)
 	open.send(&a.host.node, t.process, func() {
 		t.apply(func() {
 			var err error

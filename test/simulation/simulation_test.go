@@ -31,6 +31,8 @@ type job struct {
 	rankCount, stepCount int
 	interval             time.Duration
 	hashes               [][]uint64
+	// Each cut adds changedBytes to a rank's image of imageBytes. They are 0 unless disks have a capacity.
+	imageBytes, changedBytes uint64
 	// requiredLabel is its constraint, or "".
 	requiredLabel string
 	// stored is the record in etcd, and committed its checkpoint as it was committed.
@@ -55,6 +57,7 @@ type simulation struct {
 	engine
 	rates           faultRates
 	slotsPerHost    int
+	hostMemoryBytes uint64
 	maxDiskTime     time.Duration
 	evictionTimeout time.Duration
 
@@ -82,6 +85,7 @@ type simulation struct {
 func newSimulation(seed uint64, minHostCount int, evictionTimeout time.Duration, isTracing bool) *simulation {
 	s := &simulation{
 		evictionTimeout:   evictionTimeout,
+		hostMemoryBytes:   1 << 40,
 		engine:            engine{random: rand.New(rand.NewPCG(seed, 0)), isTracing: isTracing},
 		hostsByName:       map[string]*host{},
 		leaderNode:        node{name: "leader", index: maxHostCount},

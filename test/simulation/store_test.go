@@ -20,6 +20,7 @@ type image struct {
 	// rank is the state in a rank's image. output is the contents of the job directory and the logs.
 	rank   rankState
 	output []rankOutput
+	blocks imageBlocks
 }
 
 type pin struct {
@@ -30,6 +31,7 @@ type pin struct {
 // imageStore models package store for one disk, from its creation until it is wiped. It collects an
 // image as soon as no pin refers to it, and a crash loses every image that is not pinned.
 type imageStore struct {
+	diskSpace
 	id   string
 	pins []pin
 	// damaged holds pinned images that fail verification.
@@ -72,6 +74,8 @@ func (d *imageStore) addPin(now time.Duration, target *image, generation *gangpb
 		return store.ErrWiped
 	case now < d.fullUntil:
 		return store.ErrDiskFull
+	case !d.hasSpace(target):
+		return errNoSpace
 	case generation.Compare(d.floors[target.job.id]) < 0:
 		return store.ErrStale
 	}
@@ -91,7 +95,7 @@ func (d *imageStore) applyRetention(entry *gangpb.Retention) {
 		isAbandoned := slices.ContainsFunc(entry.Abandoned, func(r *gangpb.GenerationRange) bool {
 			return p.generation.Compare(r.After) > 0 && p.generation.Compare(r.Before) < 0
 		})
-		return p.image.job.id == entry.JobId && (entry.Remove || isAbandoned || p.generation.Compare(entry.Floor) < 0)
+		return p.image.job.id == entry.JobId && (entry.Remove || isAbandoned || d.isSurplus(p, entry) || p.generation.Compare(entry.Floor) < 0)
 	})
 }
 

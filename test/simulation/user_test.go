@@ -25,7 +25,7 @@ func (s *simulation) runOnLeader(request func(*leader.Core)) bool {
 func (s *simulation) submitJob(j *job) {
 	spec := &gangpb.JobSpec{
 		Name: j.name, Programs: []*gangpb.Program{{RankCount: uint32(j.rankCount), Path: "model"}},
-		WorkingDirectory: "/run", CheckpointInterval: durationpb.New(j.interval), Constraint: j.requiredLabel,
+		WorkingDirectory: "/run", CheckpointInterval: durationpb.New(j.interval), Constraint: j.requiredLabel, MemoryBytesPerRank: j.imageBytes,
 	}
 	attempt := func() bool {
 		if j.stored.GetCheckpoint() != nil || j.stored.GetState().IsFinal() {
