@@ -221,14 +221,14 @@ func TestSmallRackGetsOnlyTheCopiesThatFit(t *testing.T) {
 	}
 }
 
-func TestCopyLeavesAHolderWithoutRoomForItsChanges(t *testing.T) {
+func TestCopyLeavesAHolderWithoutRoomForItsChangesAndItsFreeSlot(t *testing.T) {
 	h := newDiskHarness(t, 3)
 	job := h.runLargeJob(1, imageBytes/2)
 	replica := job.GetCheckpoint().GetRanks()[0].GetHolders()[1].GetHost()
 	for _, step := range []struct {
 		diskBytes     uint64
 		expectedCount int
-	}{{imageBytes * 3 / 2, 1}, {imageBytes*3/2 - 1, 0}} {
+	}{{imageBytes * 5 / 2, 1}, {imageBytes * 9 / 4, 0}} {
 		h.setDiskBytes(replica, step.diskBytes)
 		if job = h.commitImages(job, imageBytes/2, gangpb.Continuation_CONTINUATION_RUN); h.countCopies(job, replica) != step.expectedCount {
 			t.Errorf("a disk of %d bytes has %d copies, expected %d", step.diskBytes, h.countCopies(job, replica), step.expectedCount)
