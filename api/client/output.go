@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -121,8 +120,7 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 	if download.log != nil {
 		download.log.RecordWritten(job)
 	}
-	absolute, _ := filepath.Abs(download.directory)
-	request := &gangpb.ConfirmOutputRequest{IsPartial: download.summary.IsPartial, IsInOutputDirectory: (isOwner || len(job.GetSpec().GetRoots()) == 0) && absolute == job.GetSpec().GetOutputDirectory()}
+	request := &gangpb.ConfirmOutputRequest{IsPartial: download.summary.IsPartial, IsInOutputDirectory: (isOwner || len(job.GetSpec().GetRoots()) == 0) && delivery.IsOutputDirectory(job, download.directory)}
 	if job.IsOutputUnwritten() && !request.IsPartial || job.GetOutputDelivery().GetIsStalled() {
 		c.confirmOutput(ctx, job, request)
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"sync"
 
 	"github.com/dustin/go-humanize"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/delivery"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
@@ -119,8 +119,7 @@ func (a *application) newFetchCommand() *cobra.Command {
 			if isFresh {
 				job, err = takeFreshCheckpoint(ctx, cluster, job)
 			}
-			directory, _ := filepath.Abs(arguments[1])
-			isOutputDirectory := directory == job.GetSpec().GetOutputDirectory()
+			isOutputDirectory := delivery.IsOutputDirectory(job, arguments[1])
 			if err == nil && isOutputDirectory {
 				job, err = cluster.WaitForDelivery(ctx, job)
 			}

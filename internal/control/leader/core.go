@@ -220,6 +220,7 @@ func (c *Core) reconcile() {
 		// The records may name checkpoints that are gone, and outputs that are written.
 		return
 	}
+	c.completeRestoredCancellations()
 	c.failLostOutputs()
 	c.completeArrays()
 	c.replacePreviousRuns()

@@ -132,7 +132,7 @@ func (s *jobSet) findUnconfirmedOutputTime(spec *gangpb.JobSpec) *timestamppb.Ti
 func (s *jobSet) listUnwrittenAncestors(j *job) []*gangpb.Job {
 	isAncestor := s.findAncestors(j.GetSpec())
 	return buildOutputViews(s.listOverlappingOutputs(j.GetSpec(), listChainPaths, func(other *job) bool {
-		return isAncestor[other.GetId()] && (other.GetHasUnfetchedOutput() || other.GetIsFetchedElsewhere()) && !other.IsDelivered()
+		return isAncestor[other.GetId()] && other.IsOutputUnwritten() && !other.IsDelivered()
 	}))
 }
 
@@ -152,9 +152,9 @@ func (c *Core) ListRelatedOutputs(caller pki.Identity, request *gangpb.ListRelat
 		switch id := other.GetId(); {
 		case other == j:
 			isEarlier = false
-		case isDescendant[id] && other.GetState() == stateSucceeded:
+		case isDescendant[id]:
 			successors = append(successors, other)
-		case isEarlier && !other.IsDelivered() && (isAwaited[id] || isAncestor[id] && (other.GetHasUnfetchedOutput() || other.GetIsFetchedElsewhere()) || other.GetOutputDelivery().GetIsStalled()):
+		case isEarlier && !other.IsDelivered() && (isAwaited[id] || isAncestor[id] && other.IsOutputUnwritten() || other.GetOutputDelivery().GetIsStalled()):
 			earlier = append(earlier, other)
 		}
 	}

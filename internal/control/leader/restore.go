@@ -19,6 +19,8 @@ const (
 	// for restoreReportTimeout until it has returned its records.
 	restoreConnectTimeout = 5 * time.Second
 	restoreReportTimeout  = 20 * time.Second
+	// A restore skips skippedEventFactor event sequences for each job number that it skips.
+	skippedEventFactor = 100
 )
 
 // ExportRecords returns the stored state, without join tokens, for a backup.
@@ -73,10 +75,13 @@ func BuildRestoreChanges(backup *statepb.Backup, now time.Time) []*statepb.Chang
 		changes = append(changes, &statepb.Change{UsageRecords: []*statepb.UsageRecord{usage}})
 	}
 	events := newEventLog(records.GetEvents())
-	events.append(&gangpb.Event{
+	restoreEvent := &gangpb.Event{
 		Time: timestamppb.New(now), Type: gangpb.EventClusterRestored,
 		Message: fmt.Sprintf("the managers were restored from a backup of %s; hosts delete nothing until `gang restore --finish`", backupTime),
-	})
+	}
+	events.append(restoreEvent)
+	// A client that follows the events continues after the last sequence that it got, which may be later than the backup.
+	restoreEvent.Sequence += skippedEventFactor * countSkippedNumbers(now.Sub(backup.GetTime().AsTime()))
 	for _, event := range events.events {
 		changes = append(changes, &statepb.Change{Events: []*gangpb.Event{event}})
 	}
@@ -94,10 +99,23 @@ func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {
 	trigger := triggerRestore
 	if hasFailed || restored.GetState() == stateUploading {
 		trigger, restored.ExitCode, restored.EndTime = triggerFail, exitCodeFailure, timestamppb.New(now)
+	} else if restored.GetStopRequest().GetState() == stateCanceled {
+		restored.StopRequest.IsRepeated = false // completeRestoredCancellations ends the job.
 	} else {
 		restored.StopRequest = nil
 	}
 	_ = applyJobTrigger(restored, trigger) // Both triggers apply to every unfinished state.
+}
+
+// completeRestoredCancellations ends the jobs that were being canceled when the managers were lost. Each has the output of its last checkpoint.
+func (c *Core) completeRestoredCancellations() {
+	for _, j := range c.jobs {
+		if stop := j.GetStopRequest(); j.GetState() == stateSuspended && stop.GetState() == stateCanceled && j.predatesRestore(j.GetCheckpoint().GetGeneration()) {
+			result := proto.CloneOf(stop)
+			result.Reason = joinClauses("; ", stop.GetReason(), "the managers were restored before it had ended, so its output is that of its last checkpoint")
+			c.endJob(j, result)
+		}
+	}
 }
 
 // markJobRestored stops an unfinished job with reason, and raises the incarnation of one that may run again to at least incarnation.
