@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,7 @@ const (
 	failoverTimeout = time.Second
 	// sourceTimeout is the silence after which a source counts as unavailable.
 	sourceTimeout = 30 * time.Second
-	// sourcePenalty is how long a source that failed is tried after the others.
+	// sourcePenalty separates the reads that try a source first although it has failed.
 	sourcePenalty = 10 * time.Second
 	// sourceRetryDelay separates the attempts of a read that waits for its sources.
 	sourceRetryDelay = 100 * time.Millisecond
@@ -41,10 +42,14 @@ type sourceSet struct {
 
 	mu           sync.Mutex
 	requestCount int
+	// failureTimes has the sources whose latest read failed, and suspects those that were probably silent
+	// when the image was opened and have not answered since.
 	failureTimes map[source]time.Time
+	suspects     []source
 }
 
-// listByPreference rotates the sources and extra, and moves those that recently failed to the end.
+// listByPreference rotates the sources and extra, and moves those that have failed to the end. One
+// read in each sourcePenalty finds out whether such a source has recovered.
 func (s *sourceSet) listByPreference(extra ...source) []source {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -52,25 +57,44 @@ func (s *sourceSet) listByPreference(extra ...source) []source {
 	sources := slices.Concat(s.sources, extra)
 	for index := range sources {
 		candidate := sources[(s.requestCount+index)%len(sources)]
-		if candidate == s.fallback {
+		switch failureTime, hasFailed := s.failureTimes[candidate]; {
+		case candidate == s.fallback:
 			failed = slices.Insert(failed, 0, candidate)
-		} else if time.Since(s.failureTimes[candidate]) < sourcePenalty {
-			failed = append(failed, candidate)
-		} else {
+		case !hasFailed:
 			healthy = append(healthy, candidate)
+		case time.Since(failureTime) < sourcePenalty:
+			failed = append(failed, candidate)
+		default:
+			s.failureTimes[candidate] = time.Now()
+			healthy = slices.Insert(healthy, 0, candidate)
 		}
 	}
 	s.requestCount++
 	return append(healthy, failed...)
 }
 
-func (s *sourceSet) recordFailure(failed source) {
+func (s *sourceSet) isSuspect(candidate source) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return slices.Contains(s.suspects, candidate)
+}
+
+// recordRead takes the error of a read from candidate, and whether blocks are still missing after it.
+func (s *sourceSet) recordRead(candidate source, err error, isIncomplete bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil {
+		s.suspects = slices.DeleteFunc(s.suspects, func(other source) bool { return other == candidate })
+	}
+	// Beside a fallback, a source is not expected to have every block.
+	if err == nil && (!isIncomplete || s.fallback != nil) {
+		delete(s.failureTimes, candidate)
+		return
+	}
 	if s.failureTimes == nil {
 		s.failureTimes = map[source]time.Time{}
 	}
-	s.failureTimes[failed] = time.Now()
+	s.failureTimes[candidate] = time.Now()
 }
 
 // retryRead calls read once or, if the sources are awaited, for up to sourceTimeout while they are
@@ -227,34 +251,76 @@ func (i *Image) readSources(ctx context.Context, blocks []block, data []byte) er
 	return err
 }
 
-// completeDownload asks each of sources with a short timeout, then the silent ones with a long timeout.
+// completeDownload asks each of sources that is no suspect with a short timeout. It then asks all that have not
+// answered at once, with a long timeout, so that a slow source does not wait behind one that is down.
 func (i *Image) completeDownload(ctx context.Context, d *download, sources []source) error {
-	var failures []error
-	unanswered := sources
-	timeouts := []time.Duration{failoverTimeout, sourceTimeout}
-	if len(unanswered) == 1 {
-		timeouts = timeouts[1:]
+	var unanswered []source
+	for _, candidate := range sources {
+		if len(sources) == 1 || i.sources.isSuspect(candidate) {
+			unanswered = append(unanswered, candidate)
+			continue
+		}
+		err := d.readSource(ctx, candidate, failoverTimeout)
+		if ctx.Err() == nil {
+			i.sources.recordRead(candidate, err, len(d.missing) > 0)
+		}
+		if len(d.missing) == 0 || ctx.Err() != nil {
+			return d.wrapContextError(ctx)
+		}
+		if err != nil {
+			unanswered = append(unanswered, candidate)
+		}
 	}
-	for _, timeout := range timeouts {
-		candidates := unanswered
-		unanswered, failures = nil, nil
-		for _, candidate := range candidates {
-			err := d.readSource(ctx, candidate, timeout)
-			if len(d.missing) == 0 || ctx.Err() != nil {
-				return d.wrapContextError(ctx)
+	var failures []error
+	for candidate, err := range d.readConcurrently(ctx, unanswered) {
+		if ctx.Err() == nil {
+			i.sources.recordRead(candidate, err, len(d.missing) > 0)
+		}
+		if len(d.missing) == 0 || ctx.Err() != nil {
+			return d.wrapContextError(ctx)
+		}
+		failures = append(failures, err)
+	}
+	if err := errors.Join(failures...); err != nil {
+		return fmt.Errorf("read %v: %w", d.blocks[d.missing[0]], err)
+	}
+	return i.readPeers(ctx, d)
+}
+
+// readConcurrently reads the missing blocks from all sources. It yields each source with its error, once d has
+// what that source sent.
+func (d *download) readConcurrently(ctx context.Context, sources []source) iter.Seq2[source, error] {
+	return func(yield func(source, error) bool) {
+		if len(sources) == 1 {
+			yield(sources[0], d.readSource(ctx, sources[0], sourceTimeout))
+			return
+		}
+		type answer struct {
+			source source
+			data   []byte
+			err    error
+		}
+		requested, answers := d.missing, make(chan answer, len(sources))
+		ctx, cancel := context.WithCancel(ctx)
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		defer cancel()
+		for _, candidate := range sources {
+			data := make([]byte, len(requested)*pageSize)
+			reads.Go(func() {
+				answers <- answer{candidate, data, candidate.readBlocks(ctx, selectBlocks(d.blocks, requested), data, sourceTimeout)}
+			})
+		}
+		for range sources {
+			next := <-answers
+			if next.err == nil {
+				d.acceptBlocks(requested, next.data, true)
 			}
-			if err != nil || i.sources.fallback == nil {
-				i.sources.recordFailure(candidate)
-			}
-			if err != nil {
-				unanswered, failures = append(unanswered, candidate), append(failures, err)
+			if !yield(next.source, next.err) {
+				return
 			}
 		}
 	}
-	if len(failures) > 0 {
-		return fmt.Errorf("read %v: %w", d.blocks[d.missing[0]], errors.Join(failures...))
-	}
-	return i.readPeers(ctx, d)
 }
 
 // readPeers completes d from the lineage's recent peers. They were not promised to have the image,
@@ -292,14 +358,21 @@ func (d *download) readSource(ctx context.Context, candidate source, timeout tim
 	if err := candidate.readBlocks(ctx, selectBlocks(d.blocks, d.missing), received, timeout); err != nil {
 		return err
 	}
+	d.acceptBlocks(d.missing, received, isPartial)
+	return nil
+}
+
+// acceptBlocks takes the intact ones of the missing blocks from received, which has those with the indexes in requested.
+// received is d.data itself unless isSeparate.
+func (d *download) acceptBlocks(requested []int, received []byte, isSeparate bool) {
 	var stillMissing []int
-	for position, index := range d.missing {
+	for _, index := range d.missing {
+		position, _ := slices.BinarySearch(requested, index)
 		if page := getPage(received, position); !d.hasher.verifyBlock(d.blocks[index], page) {
 			stillMissing = append(stillMissing, index)
-		} else if isPartial {
+		} else if isSeparate {
 			copy(getPage(d.data, index), page)
 		}
 	}
 	d.missing = stillMissing
-	return nil
 }

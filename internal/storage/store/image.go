@@ -31,7 +31,7 @@ func (s *Store) OpenImage(ctx context.Context, jobID string, reference Reference
 }
 
 // OpenImageWithSuspects is OpenImage for sources of which those in suspects are probably silent. They
-// are tried last, which saves a failoverTimeout for each image of a restart.
+// are asked only together with the others that have not answered, so no read waits for them alone while another source is slow.
 func (s *Store) OpenImageWithSuspects(ctx context.Context, jobID string, reference Reference, sources, suspects []string) (*Image, error) {
 	image, err := s.openReference(jobID, reference)
 	if err != nil {
@@ -43,7 +43,7 @@ func (s *Store) OpenImageWithSuspects(ctx context.Context, jobID string, referen
 		image.lineage.addPeer(sourceAddress)
 	}
 	for _, suspectAddress := range suspects {
-		image.sources.recordFailure(peer{image.lineage, suspectAddress})
+		image.sources.suspects = append(image.sources.suspects, peer{image.lineage, suspectAddress})
 	}
 	if top := image.root.top; !top.isHole() {
 		if err := image.readBlocks(ctx, []block{top}, make([]byte, pageSize), keepIfPossible); err != nil {
