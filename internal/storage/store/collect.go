@@ -78,19 +78,25 @@ func (s *Store) CollectJob(jobID string) {
 }
 
 func (s *Store) collect() {
-	usedBytes, freeBytes := s.GetUsage()
-	s.isSpaceScarce.Store(freeBytes < usedBytes)
+	s.isSpaceScarce.Store(s.exceedsFreeSpace())
 	for _, l := range s.listLineages() {
 		l.collect()
 	}
 }
 
+// exceedsFreeSpace reports whether a second version of everything in the store would not fit.
+func (s *Store) exceedsFreeSpace() bool {
+	usedBytes, freeBytes := s.GetUsage()
+	return freeBytes < usedBytes
+}
+
 // recordDiskFull makes every lineage due for a sweep, however little it would free, and likewise
-// every lineage that gets garbage within diskFullDuration.
+// every lineage that gets garbage within diskFullDuration. It ends the provisional images.
 func (s *Store) recordDiskFull() {
 	s.diskFullTime.Store(new(time.Now()))
 	for _, l := range s.listLineages() {
 		l.mu.Lock()
+		l.dropProvisionalLocked()
 		l.recordGarbageLocked()
 		l.mu.Unlock()
 	}

@@ -19,7 +19,7 @@
 //   - A root is complete only if this process wrote or verified all of its blocks after the
 //     lineage's last damage. Completeness is never stored, so torn data cannot count as held.
 //   - A pin is recorded only after all blocks of its complete root are synced.
-//   - A sweep frees no block that is reachable from a pin, an open image or a writer.
+//   - A sweep frees no block that is reachable from a pin, an open or provisional image, or a writer.
 //
 // Lock order: lineage.sweepMu, lineage.syncMu or lineage.directMu, then lineage.gate, lineage.writeMu, Store.mu, job.saveMu,
 // job.createMu and job.mu. None is held during network I/O.

@@ -202,6 +202,7 @@ func (j *job) raiseFloor(floor Generation) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, l := range j.lineages {
+		l.dropProvisionalUpToLocked(floor)
 		for _, r := range l.roots {
 			if r.isPinned && r.generation.isBelow(floor) {
 				r.isPinned = false

@@ -50,6 +50,8 @@ type lineage struct {
 	gate sync.RWMutex
 	// writeCount counts the writes in progress.
 	writeCount atomic.Int64
+	// transferredBytes is the lineage's part of job.transferredBytes.
+	transferredBytes atomic.Uint64
 
 	// mu is job.mu. It guards the remaining fields, the roots and the segments.
 	mu *sync.Mutex
@@ -57,6 +59,8 @@ type lineage struct {
 	userCount int
 	roots     map[block]*root
 	segments  map[uint64]*segment
+	// provisional may be nil. It counts in its root's openCount.
+	provisional *provisionalImage
 	// hasNewSegment means that the job's directory needs a sync.
 	hasNewSegment bool
 	// present caches the addresses that were recently written or verified.
@@ -99,6 +103,11 @@ func newLineage(j *job, id uint64) *lineage {
 		scrubTime:        time.Now(),
 		cacheDropTime:    time.Now(),
 	}
+}
+
+func (l *lineage) recordTransfer(byteCount uint64) {
+	l.transferredBytes.Add(byteCount)
+	l.job.transferredBytes.Add(byteCount)
 }
 
 // release reverses Store.acquireLineage.

@@ -99,7 +99,7 @@ func (p peer) putRuns(ctx context.Context, transfer *pacing.Transfer, runs []pag
 	}
 	_, err = p.call(ctx, func(c *connection) error { return c.sendPaced(ctx, request, payload, frame) }, nil, timeout)
 	if err == nil {
-		p.lineage.job.transferredBytes.Add(uint64(len(data)))
+		p.lineage.recordTransfer(uint64(len(data)))
 	}
 	return err
 }

@@ -128,7 +128,7 @@ func (i *Image) verifyPages(ctx context.Context, pages []block) error {
 	defer batchBuffers.Put(buffer)
 	err := i.readBlocks(ctx, pages, buffer[:len(pages)*pageSize], keepOrFail)
 	if err == nil {
-		i.lineage.job.transferredBytes.Add(uint64(len(pages)) * pageSize)
+		i.lineage.recordTransfer(uint64(len(pages)) * pageSize)
 	}
 	return err
 }
@@ -136,7 +136,7 @@ func (i *Image) verifyPages(ctx context.Context, pages []block) error {
 // Pin fetches what is missing, syncs every block of the image and records a durable pin, which lasts
 // until Release raises the job's floor above generation. It returns ErrStale below the floor.
 func (i *Image) Pin(ctx context.Context, generation Generation) error {
-	_, err := i.pin(ctx, generation)
+	_, err := i.pin(ctx, generation, false)
 	return i.wrapError("pin", err)
 }
 
@@ -152,7 +152,7 @@ func (i *Image) ClampGeneration(generation Generation) Generation {
 }
 
 // pin returns the ID of the store that holds the pin.
-func (i *Image) pin(ctx context.Context, generation Generation) (storeID string, err error) {
+func (i *Image) pin(ctx context.Context, generation Generation, isProvisional bool) (storeID string, err error) {
 	l := i.lineage
 	if _, err := l.store.checkIdentity(); err != nil {
 		return "", err
@@ -173,7 +173,7 @@ func (i *Image) pin(ctx context.Context, generation Generation) (storeID string,
 	if err := own.scrub(ctx); err != nil {
 		return "", err
 	}
-	if err := own.addPin(ctx, generation); err != nil {
+	if err := own.addPin(ctx, generation, isProvisional); err != nil {
 		return "", err
 	}
 	if err := l.job.saveRecord(); err != nil {
@@ -186,7 +186,7 @@ func (i *Image) pin(ctx context.Context, generation Generation) (storeID string,
 }
 
 // addPin pins the image in memory, once it is complete and synced with no damage found in between.
-func (i *Image) addPin(ctx context.Context, generation Generation) error {
+func (i *Image) addPin(ctx context.Context, generation Generation, isProvisional bool) error {
 	for range maxVerificationAttempts {
 		damageCount, err := i.fetch(ctx)
 		if err != nil {
@@ -195,19 +195,24 @@ func (i *Image) addPin(ctx context.Context, generation Generation) error {
 		if err := i.lineage.syncSegments(); err != nil {
 			return err
 		}
-		if isPinned, err := i.lineage.pinRoot(i.root, generation, damageCount); err != nil || isPinned {
+		if isPinned, err := i.lineage.pinRoot(i.root, generation, isProvisional, damageCount); err != nil || isPinned {
 			return err
 		}
 	}
 	return errRepeatedDamage
 }
 
-func (l *lineage) pinRoot(r *root, generation Generation, damageCount uint64) (isPinned bool, err error) {
+func (l *lineage) pinRoot(r *root, generation Generation, isProvisional bool, damageCount uint64) (isPinned bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.job.checkGenerationLocked(generation); err != nil || l.damageCount != damageCount {
 		return false, err
 	}
+	if isProvisional {
+		l.setProvisionalLocked(r, generation)
+		return true, nil
+	}
+	l.dropProvisionalUpToLocked(generation)
 	if !r.isPinned || generation.isBelow(r.firstGeneration) {
 		r.firstGeneration = generation
 		l.job.version++

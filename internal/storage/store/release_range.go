@@ -7,8 +7,12 @@ import (
 // ReleaseRange durably drops the pins of the job's images that were pinned only with generations above
 // after and below before. It does nothing if after is below the job's floor, because the caller then
 // does not know the job's newest checkpoint.
+//
+// While the disk has ample space, the newest such image of each lineage becomes provisional if it is from the
+// incarnation of before, whose next cut inherits its blocks.
 func (s *Store) ReleaseRange(jobID string, after, before Generation) error {
-	return s.releasePins(jobID, func(j *job) []*Image { return j.unpinRangeLocked(after, before) })
+	hasSpace := !s.wasDiskFullRecently() && !s.exceedsFreeSpace()
+	return s.releasePins(jobID, func(j *job) []*Image { return j.unpinRangeLocked(after, before, hasSpace) })
 }
 
 // ReleaseImage durably drops the pin of one image, unless it was pinned with a generation above last.
@@ -59,7 +63,7 @@ func (l *lineage) unpinLocked(r *root) *Image {
 	return l.openImageLocked(r.top, nil)
 }
 
-func (j *job) unpinRangeLocked(after, before Generation) (images []*Image) {
+func (j *job) unpinRangeLocked(after, before Generation, hasSpace bool) (images []*Image) {
 	if after.isBelow(j.floor) {
 		return nil
 	}
@@ -67,8 +71,10 @@ func (j *job) unpinRangeLocked(after, before Generation) (images []*Image) {
 	if isNewRange {
 		j.abandonedBelow = before
 	}
+	// A range that ends with operation 0 has no cut of that incarnation.
+	keepsNewest := hasSpace && before.Operation > 0
 	for _, l := range j.lineages {
-		if isNewRange && len(l.streams) > 0 {
+		if isNewRange && !keepsNewest && len(l.streams) > 0 {
 			// A writer that is still streaming renews its lease, and its Pin demands any block that was freed.
 			clear(l.streams)
 			l.recordGarbageLocked()
@@ -76,6 +82,12 @@ func (j *job) unpinRangeLocked(after, before Generation) (images []*Image) {
 		for _, r := range l.roots {
 			if r.isPinned && after.isBelow(r.firstGeneration) && r.generation.isBelow(before) {
 				images = append(images, l.unpinLocked(r))
+				l.setProvisionalLocked(r, r.generation)
+			}
+		}
+		if kept := l.provisional; kept != nil && kept.generation.isBelow(before) {
+			if !keepsNewest || kept.generation.Incarnation < before.Incarnation || !after.isBelow(kept.generation) {
+				l.dropProvisionalLocked()
 			}
 		}
 	}

@@ -18,10 +18,14 @@ import (
 // demands only the blocks that it lacks, and they travel on parallel connections. The call waits
 // for a slow or paused store until ctx ends.
 func (i *Image) Replicate(ctx context.Context, address string, generation Generation) (storeID string, err error) {
+	return i.replicateTo(ctx, address, generation, false)
+}
+
+func (i *Image) replicateTo(ctx context.Context, address string, generation Generation, isProvisional bool) (storeID string, err error) {
 	own, err := i.Reopen()
 	if err == nil {
 		defer own.Close()
-		storeID, err = own.replicate(ctx, peer{i.lineage, address}, generation)
+		storeID, err = own.replicate(ctx, peer{i.lineage, address}, &storepb.Pin{Reference: i.GetReference(), Generation: encodeGeneration(generation), IsProvisional: isProvisional})
 	}
 	if err != nil {
 		return "", i.wrapError("replicate", err)
@@ -30,10 +34,10 @@ func (i *Image) Replicate(ctx context.Context, address string, generation Genera
 	return storeID, nil
 }
 
-func (i *Image) replicate(ctx context.Context, destination peer, generation Generation) (storeID string, err error) {
+func (i *Image) replicate(ctx context.Context, destination peer, pin *storepb.Pin) (storeID string, err error) {
 	transfer := i.lineage.store.getTransfer(ctx, pacing.Save)
 	request := destination.newRequest(transfer.GetClass())
-	request.Operation = &storepb.Request_Pin{Pin: &storepb.Pin{Reference: i.GetReference(), Generation: encodeGeneration(generation)}}
+	request.Operation = &storepb.Request_Pin{Pin: pin}
 	// A failed demand cancels the group, which closes the connection and so ends the remote Pin.
 	group := newTaskGroup(ctx, i.lineage.store.writeSlots)
 	var response storepb.Response
@@ -114,7 +118,13 @@ func (s *Store) servePin(c *connection, request *storepb.Request) error {
 	}
 	image.sources.sources = []source{supplier}
 
-	storeID, err := image.pin(ctx, decodeGeneration(request.GetPin().GetGeneration()))
+	storeID, err := image.pin(ctx, decodeGeneration(request.GetPin().GetGeneration()), request.GetPin().GetIsProvisional())
+	if err != nil && s.wasDiskFullRecently() {
+		// The sender turns to another store, and this disk needs the space of what it has streamed.
+		image.lineage.mu.Lock()
+		image.lineage.streams.end(image.root.top.address)
+		image.lineage.mu.Unlock()
+	}
 	if refusal := supplier.refusal.Load(); refusal != nil && err != nil {
 		err = *refusal
 	}

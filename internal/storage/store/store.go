@@ -106,10 +106,28 @@ func Open(config Config) (*Store, error) {
 	if err := s.loadLocked(); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
 	}
+	if err := s.checkHolePunching(); err != nil && len(s.jobs) == 0 {
+		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
+	} else if err != nil {
+		// The store may have the only copies of images, so it must serve them.
+		s.logger.Error("the store grows with every checkpoint; drain the host and move its data directory", "error", err)
+	}
 	s.headroomBytes = diskspace.GetHeadroom(config.Directory)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.goroutines.Go(s.runCollector)
 	return s, nil
+}
+
+// checkHolePunching returns an error only if the file system answers that it cannot. It needs no free space.
+func (s *Store) checkHolePunching() error {
+	if file, err := s.fs.Open(s.getPath(identityFileName)); err == nil {
+		defer file.Close()
+		// The range is beyond the end of the file.
+		if err := file.PunchHole(pageSize, pageSize); errors.Is(err, errors.ErrUnsupported) {
+			return fmt.Errorf("the file system cannot punch holes in files, so old checkpoints would never be freed; use ext4, XFS, Btrfs or tmpfs: %w", err)
+		}
+	}
+	return nil
 }
 
 // Close stops serving and collecting. Later operations fail with ErrClosed.

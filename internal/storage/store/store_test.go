@@ -264,7 +264,7 @@ func TestPinsShareWritesOfTheRecord(t *testing.T) {
 	})
 	var group errgroup.Group
 	for _, image := range images {
-		checkNoError(t, image.addPin(t.Context(), Generation{1, 1}))
+		checkNoError(t, image.addPin(t.Context(), Generation{1, 1}, false))
 	}
 	for range images {
 		group.Go(j.saveRecord)

@@ -114,7 +114,7 @@ func (w *Writer) WriteAt(ctx context.Context, data []byte, offset uint64) error 
 			if err := w.writeLeafPages(ctx, base, page, data[:pageCount*pageSize]); err != nil {
 				return err
 			}
-			w.base.lineage.job.transferredBytes.Add(pageCount * pageSize)
+			w.base.lineage.recordTransfer(pageCount * pageSize)
 			page, data = page+pageCount, data[pageCount*pageSize:]
 		}
 		return nil
@@ -318,3 +318,6 @@ func (w *Writer) closeLocked(isAborted bool) {
 
 // GetStoredBytes returns the size of the new pages and nodes.
 func (w *Writer) GetStoredBytes() uint64 { return w.appender.getStoredBytes() }
+
+// GetTransferredBytes is Store.GetTransferredBytes for the writer's lineage. It may be called at any time, also after Finish.
+func (w *Writer) GetTransferredBytes() uint64 { return w.base.lineage.transferredBytes.Load() }
