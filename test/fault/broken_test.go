@@ -95,13 +95,13 @@ var defects = []defect{
 
 	{"job directory not rolled back", []mutation.Substitution{
 		{File: "internal/host/worker/cut.go", Old: `"slices"`, New: `"slices"; "time"`},
-		{File: "internal/host/worker/cut.go", Old: "replica := step.Plan.DirectoryReplica", New: `j.shared.directoryImages.discard()
+		{File: "internal/host/worker/cut.go", Old: `saver.startSharedImage("job directory",`, New: `j.shared.directoryImages.discard()
 			// Each step adds about 100 bytes to the log.
 			for size, end := j.shared.log.GetSize()+2000, time.Now().Add(3*time.Second); !j.stopped && j.shared.log.GetSize() < size && time.Now().Before(end); {
 				time.Sleep(10 * time.Millisecond)
 			}
 			j.shared.directoryImages.snapshot, _ = j.shared.files.Snapshot()
-			replica := step.Plan.DirectoryReplica`},
+			saver.startSharedImage("job directory",`},
 	}, func(i *injection) {
 		// The first checkpoint replaces the early one of the schedule. The ranks run during the save of the second.
 		i.commitCheckpoint()

@@ -88,8 +88,8 @@ type Coordinator struct {
 
 	publication publicationSchedule
 	schedule    cutSchedule
-	// redirectionTimes dates the last redirection of each writer.
-	redirectionTimes map[string]time.Time
+	// redirectionTimes dates the last redirection for slowness, by workerpb.PendingCopy.Index.
+	redirectionTimes map[uint32]time.Time
 	stall            stallDetector
 	ending           ending
 	mitigator        *straggler.Mitigator
@@ -110,7 +110,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 		isRestored:         len(job.Checkpoint.GetRanks()) > 0,
 		switchoverOverhead: defaultSwitchoverOverhead,
 		continuations:      map[uint64]func(Reply){},
-		redirectionTimes:   map[string]time.Time{},
+		redirectionTimes:   map[uint32]time.Time{},
 		pauses:             map[string]pauseState{},
 		hosts:              map[string]*hostState{},
 		ending:             ending{exits: map[uint32]*workerpb.RankExit{}},

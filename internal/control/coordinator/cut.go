@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -94,11 +93,14 @@ type presave struct {
 	// rankHosts is the placement at the latest of stepCount Presave steps.
 	rankHosts []string
 	stepCount int
+	// replicas is that of the latest Presave step, or nil.
+	replicas *replicaTable
 }
 
 // listPresavingHosts returns the hosts that lack staging memory and have a rank that no Presave step has found there.
 func (t *cut) listPresavingHosts(c *Coordinator) (hosts []string) {
-	if t.prestagingPlan != nil || t.presave != nil && t.presave.stepCount >= maxPresaveStepCount {
+	// The pages that a cut replaces in its presave take space that a full disk does not have.
+	if t.prestagingPlan != nil || c.schedule.wasDiskFull || t.presave != nil && t.presave.stepCount >= maxPresaveStepCount {
 		return nil
 	}
 	isPending := map[string]bool{}
@@ -162,7 +164,9 @@ func (t *cut) advance(c *Coordinator) {
 	}
 	t.phase, t.placementOperation, t.canWait = cutPlanning, c.placementOperation, len(t.tasks) == 0 && t.presave == nil && c.canCutWait()
 	request := c.newPlanRequest()
-	request.CanWait = t.canWait
+	if request.CanWait = t.canWait; t.presave != nil {
+		request.CurrentReplicas = t.presave.replicas.listHosts()
+	}
 	c.askLeader(t, request)
 }
 
@@ -195,6 +199,7 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 		c.requireHosts(&t.operation, presavingHosts...)
 		step := &workerpb.Presave{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout())}
 		c.runSaveStep(t, presavingHosts, plan, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: step}})
+		t.presave.replicas = t.step.replicas
 	case len(prestagingHosts) > 0 && t.prestagingPlan == nil && ranksRunOn && c.migration == nil && !c.job.Spec.IsBatch():
 		t.phase, t.prestagingPlan, t.prestagingTime, t.canWait = cutPrestaging, plan, c.now, false
 		t.presave = cmp.Or(t.presave, &presave{startTime: c.now})
@@ -316,7 +321,6 @@ func (t *cut) commit(c *Coordinator, saved results) {
 func (t *cut) recordCommit(c *Coordinator) {
 	c.job.Checkpoint, c.savedOperation = t.checkpoint, t.number
 	c.effects.OutputCommitted, c.publication.isOutputHeld = true, false
-	maps.Copy(c.job.Addresses, t.plan.Addresses)
 	// Finish also ends the hold on the hosts that ranks have moved to during the save.
 	t.involveHosts(c.listHosts())
 	if t.continuation.EndsIncarnation() {

@@ -50,7 +50,9 @@ func formatRequest(message proto.Message) string {
 		appendIf(request.GetReceive().GetFinal(), "final work_at_risk=%v", request.GetReceive().GetWorkAtRisk().GetSinceSavedCut().AsDuration())
 	case *gangpb.PlanCheckpointRequest:
 		appendIf(request.Deadline != nil, "deadline=%v", request.Deadline.AsDuration())
-		appendIf(request.ReplacementFreeBytes > 0, "free=%dMiB", request.ReplacementFreeBytes>>20)
+		for _, image := range request.Replacements {
+			appendIf(true, "replace=(writer=%s size=%dMiB excluded=%v optional=%t)", image.Writer, image.SizeBytes>>20, image.ExcludedHosts, image.IsOptional)
+		}
 		appendIf(len(request.AvoidHosts) > 0, "avoid=%v", request.AvoidHosts)
 	case *gangpb.CommitCheckpointRequest:
 		appendIf(true, "id=%d rank_images=%d", request.Checkpoint.Id, len(request.Checkpoint.Ranks))

@@ -55,10 +55,6 @@ type operation struct {
 	// reportUptimes dates the latest report of each host that the operation needs even if it has no rank:
 	// a migration's destinations and source, and the writers of a save. Their silence fails the operation.
 	reportUptimes map[string]time.Duration
-	// redirectedImages is by rank.
-	redirectedImages map[int]redirectedImage
-	// unusableReplicas take no redirected image: they are slow, or have got one.
-	unusableReplicas []string
 }
 
 func (o *operation) getOperation() *operation { return o }
@@ -69,22 +65,21 @@ type step struct {
 	// indexes is the inverse of hosts.
 	indexes map[string]int
 	// results holds the answers so far.
-	results  results
-	timeout  time.Duration
-	deadline time.Time
-	// reviewTime is when the hosts' progress was last compared.
-	startTime, reviewTime time.Time
+	results   results
+	timeout   time.Duration
+	deadline  time.Time
+	startTime time.Time
 	// progress is by host. A step does not time out while data moves.
 	progress map[string]transferProgress
-	// replicas holds, in a save, the hosts that each host sends to.
-	replicas map[string][]string
+	// replicas is nil unless the step is a save.
+	replicas *replicaTable
 }
 
 func (s *step) isSave() bool { return s.replicas != nil }
 
 func (c *Coordinator) beginOperation(begun protocol) {
 	c.lastOperation++
-	*begun.getOperation() = operation{number: c.lastOperation, startUptime: c.detector.uptime, redirectedImages: map[int]redirectedImage{}}
+	*begun.getOperation() = operation{number: c.lastOperation, startUptime: c.detector.uptime}
 	c.operations = append(c.operations, begun)
 }
 
@@ -150,15 +145,21 @@ func (c *Coordinator) observeParticipant(current *operation, host string, report
 	if _, isRequired := current.reportUptimes[host]; isRequired {
 		current.reportUptimes[host] = c.detector.uptime
 	}
-	if current.step != nil {
+	if current.step == nil {
+		return
+	}
+	if index, isAsked := current.step.indexes[host]; isAsked && current.step.results[index] == nil {
 		c.observeTransfers(current.step, host, report.TransferredBytes)
+		if current.step.isSave() {
+			c.observeCopies(current, host, report.PendingCopies)
+		}
 	}
 }
 
 // observeTransfers keeps a step from timing out while it advances. transferredBytes is 0 if the host's sampling timed out.
 func (c *Coordinator) observeTransfers(current *step, host string, transferredBytes uint64) {
 	progress, hasReport := current.progress[host]
-	if index, isAsked := current.indexes[host]; !isAsked || current.results[index] != nil || transferredBytes <= progress.lastBytes {
+	if transferredBytes <= progress.lastBytes {
 		return
 	}
 	if !hasReport {
@@ -235,10 +236,11 @@ func (c *Coordinator) checkOperationDeadlines() {
 		case c.now.After(current.deadline) && !c.isInOutage():
 			c.timeOutStep(open, current)
 		default:
-			c.checkRequiredHosts(open)
+			if c.checkRequiredHosts(open); c.isOpen(open) && current.isSave() {
+				c.reviewReplicas(open)
+			}
 		}
 	}
-	c.redirectSlowWriters()
 }
 
 // checkRequiredHosts gives a host without ranks the failure timeout, or as little as half of it while

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -21,8 +22,8 @@ const (
 	maxSaveTimeoutCount = 2
 )
 
-// computeReplicaTimeout returns how long a replica host may be silent before the cut starts over with
-// another. Waiting is worth as much as starting over costs, so a quick cut gives up before the failure
+// computeReplicaTimeout returns how long a replica host may be silent before its images go to
+// another. Waiting is worth as much as sending them again costs, so a quick cut gives up before the failure
 // timeout and a long one after it. Each abort doubles the wait, in case the replicas are only busy.
 func (c *Coordinator) computeReplicaTimeout() time.Duration {
 	const maxDoublingCount = 3
@@ -54,15 +55,8 @@ func (c *Coordinator) runSave(owner protocol, hosts []string, plan *gangpb.Check
 // only a timeout, which counts from the last transfer of data, shows it.
 func (c *Coordinator) runSaveStep(owner protocol, hosts []string, plan *gangpb.CheckpointPlan, command *workerpb.Command) {
 	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
-	c.keepRedirections(owner.getOperation(), plan)
 	c.runStep(owner, hosts, timeout, command)
-	current := owner.getOperation().step
-	current.replicas = map[string][]string{}
-	for rank, replica := range plan.RankReplicas {
-		writer := c.job.Ranks[rank].Host
-		current.replicas[writer] = append(current.replicas[writer], replica)
-	}
-	current.replicas[c.job.Coordinator] = append(current.replicas[c.job.Coordinator], plan.DirectoryReplica)
+	owner.getOperation().step.replicas = c.newReplicaTable(plan, command.Sequence)
 }
 
 // handleStalledSave follows the timeout of a Save step. The disk that hangs may be the replica's or the
@@ -74,9 +68,11 @@ func (c *Coordinator) handleStalledSave(save *step, overdueHosts []string) {
 		c.requestRestart(fmt.Sprintf("host %s did not save its images within %v", overdueHosts[0], save.timeout), overdueHosts...)
 		return
 	}
-	for _, host := range overdueHosts {
-		for _, replica := range save.replicas[host] {
-			c.avoidReplica(replica)
+	for _, entry := range save.replicas.entries {
+		if slices.Contains(overdueHosts, entry.writer) {
+			for _, host := range append(entry.formerHosts, entry.host) {
+				c.avoidReplica(host)
+			}
 		}
 	}
 }

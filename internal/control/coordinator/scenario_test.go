@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,13 +29,17 @@ import (
 //	new hosts=(a,b) [restored] [cause=KIND]   create a coordinator; KIND ended the previous incarnation
 //	new ... relaunched                        a second incarnation without a checkpoint
 //	new ... signal-limit=SECONDS              the cause has this signal_run_time
+//	new ... ring                              each rank's replica host is that of the next rank
 //	run hosts=(a,b) [restored]                the same, and complete its start without output
 //	answer [from=HOST] [OUTCOME]              answer the pending requests; HOST may be "leader"
 //	answer until=NAME                         answer all requests until one named NAME is pending
 //	answer only=NAME | answer except=NAME     leave the other requests, or those named NAME, pending
 //	answer copy=MIB omitted=MIB rate=MIB      what Scan finds for rank 1, and what Probe measures per second
 //	answer stored=MIB                         what a save has added to the store
-//	answer replica=HOST                       the replica host of all ranks in the leader's plan
+//	answer no-replacement                     the leader has no other replica host
+//	advance DURATION full=(X) | dead=(X)      the hosts that send to X report that its disk is full, or that it is silent
+//	advance DURATION deaf=(a)                 Redirect commands to these hosts are lost
+//	advance DURATION slow-ranks=(0)           the images of these ranks advance at a tenth of the rate; those of saved-ranks=(1) are finished
 //	advance DURATION large=(a)                these hosts report ranks that need prestaging
 //	advance DURATION overflowing=(a)          these hosts report too little staging memory
 //	advance DURATION growing=(a)              the ranks on these hosts fill 1 GB of memory a second
@@ -77,6 +82,57 @@ type scenario struct {
 	lastTaskID uint64
 	isStopped  bool
 	lines      []string
+	// copies is by rank, and describes the newest Save or Presave.
+	copies                 []*scenarioCopy
+	deafHosts              []string
+	usesJobHostsAsReplicas bool
+}
+
+// scenarioCopy is what a host knows of the second copy of one rank's image.
+type scenarioCopy struct {
+	host                       string
+	sequence, transferredBytes uint64
+}
+
+// trackCopies applies a command to the copies of host.
+func (s *scenario) trackCopies(host string, command *workerpb.Command) {
+	if plan := cmp.Or(command.GetSave().GetPlan(), command.GetPresave().GetPlan()); plan != nil {
+		s.copies = nil
+		for _, replica := range plan.RankReplicas {
+			s.copies = append(s.copies, &scenarioCopy{host: replica, sequence: command.Sequence})
+		}
+	}
+	for rank, replica := range command.GetRedirect().GetReplicas() {
+		if !slices.Contains(s.deafHosts, host) {
+			s.copies[rank].host, s.copies[rank].sequence = replica, command.Sequence
+		}
+	}
+}
+
+// listPendingCopies advances the copies of host by one tick, at the rate of its Report.TransferredBytes. Each image has 100 MiB.
+func (s *scenario) listPendingCopies(t *testing.T, data *datadriven.TestData, host string) (copies []*workerpb.PendingCopy) {
+	isListed := func(key, name string) bool { return slices.Contains(getArgument[[]string](t, data, key), name) }
+	for rank, state := range s.copies {
+		if s.hosts[rank] != host {
+			continue
+		}
+		pending := &workerpb.PendingCopy{Index: uint32(rank), Sequence: state.sequence, SizeBytes: 100 << 20}
+		switch tickBytes := uint64(coordinator.TickInterval.Milliseconds()); {
+		case isListed("full", state.host):
+			pending.Failure = stepfailure.NewForHost(workerpb.Transient, state.host, syscall.ENOSPC)
+			pending.Failure.IsReplicaDiskFault = true
+		case isListed("dead", state.host):
+			pending.Failure = stepfailure.NewForLink(host, state.host, errors.New("no answer"))
+		case isListed("slow", host) || isListed("slow-ranks", fmt.Sprint(rank)):
+			state.transferredBytes += tickBytes / 10
+		case isListed("transferring", host):
+			state.transferredBytes += tickBytes
+		}
+		if pending.TransferredBytes = state.transferredBytes; !isListed("saved-ranks", fmt.Sprint(rank)) {
+			copies = append(copies, pending)
+		}
+	}
+	return copies
 }
 
 func getArgument[T string | []string | int](t *testing.T, data *datadriven.TestData, key string) (value T) {
@@ -140,6 +196,7 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 
 func (s *scenario) createCoordinator(t *testing.T, data *datadriven.TestData) {
 	*s = scenario{now: time.Unix(1_800_000_000, 0), hosts: getArgument[[]string](t, data, "hosts")}
+	s.usesJobHostsAsReplicas = data.HasArg("ring")
 	job := &gangpb.Job{
 		Id: "job", Incarnation: 1, Coordinator: s.hosts[0], Checkpoint: &gangpb.Checkpoint{},
 		Spec:      &gangpb.JobSpec{CheckpointInterval: durationpb.New(time.Minute)},
@@ -185,6 +242,7 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 	overflowing := getArgument[[]string](t, data, "overflowing")
 	transferring := getArgument[[]string](t, data, "transferring")
 	link := getArgument[[]string](t, data, "unreachable")
+	s.deafHosts = getArgument[[]string](t, data, "deaf")
 	for range duration / coordinator.TickInterval {
 		s.now = s.now.Add(coordinator.TickInterval)
 		for host := range s.watched {
@@ -207,6 +265,7 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 				} else if slices.Contains(getArgument[[]string](t, data, "slow"), host) {
 					report.TransferredBytes = uint64(s.now.UnixMilli()) / 10
 				}
+				report.PendingCopies = s.listPendingCopies(t, data, host)
 				s.apply(coordinator.HostReport{Host: host, Report: report})
 			}
 		}
@@ -262,8 +321,8 @@ func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
 				result.StoredBytes = getBytes("stored")
 				result.BytesPerSecond = float64(getBytes("rate"))
 			}
-			if plan, isPlan := reply.Message.(*gangpb.CheckpointPlan); isPlan && data.HasArg("replica") {
-				plan.RankReplicas = slices.Repeat([]string{getArgument[string](t, data, "replica")}, len(s.hosts))
+			if plan, isPlan := reply.Message.(*gangpb.CheckpointPlan); isPlan && data.HasArg("no-replacement") {
+				clear(plan.Replacements)
 			}
 		}
 		s.apply(reply)
@@ -275,9 +334,17 @@ func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
 	case *gangpb.PlanCheckpointRequest:
 		plan := &gangpb.CheckpointPlan{Delay: durationpb.New(message.Deadline.AsDuration() - message.ExpectedDuration.AsDuration())}
 		plan.Addresses = map[string]*gangpb.HostAddress{}
-		for _, host := range s.hosts {
+		for _, image := range message.Replacements {
+			plan.Replacements = append(plan.Replacements, "other-"+image.ExcludedHosts[len(image.ExcludedHosts)-1])
+		}
+		for rank, host := range s.hosts {
 			replica := "replica-of-" + host
-			if slices.Contains(message.AvoidHosts, replica) {
+			if s.usesJobHostsAsReplicas {
+				replica = s.hosts[(rank+1)%len(s.hosts)]
+			}
+			if len(message.CurrentReplicas) > 0 {
+				replica = message.CurrentReplicas[rank]
+			} else if slices.Contains(message.AvoidHosts, replica) {
 				replica = "other-" + replica
 			}
 			plan.RankReplicas, plan.Addresses[replica] = append(plan.RankReplicas, replica), &gangpb.HostAddress{Control: replica}
@@ -290,8 +357,11 @@ func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
 		if request.Host == s.hosts[0] {
 			result.Directory, result.Logs = &gangpb.SavedImage{}, &gangpb.SavedImage{}
 		}
-		if rank := slices.Index(s.hosts, request.Host); rank >= 0 && !s.isStopped {
-			result.Images = []*workerpb.RankImage{{Rank: uint32(rank), Image: &gangpb.SavedImage{}}}
+		for rank, host := range s.hosts {
+			if host != request.Host || s.isStopped {
+				continue
+			}
+			result.Images = append(result.Images, &workerpb.RankImage{Rank: uint32(rank), Image: &gangpb.SavedImage{}})
 			result.WorkAtRisk = &workerpb.WorkAtRisk{SinceSavedCut: durationpb.New(time.Duration(rank+1) * time.Second)}
 		}
 		s.isStopped = s.isStopped || message.GetStop() != nil || message.GetFreeze().GetOmitsRanks()
@@ -320,6 +390,9 @@ func (s *scenario) perform(effects coordinator.Effects) {
 	}
 	s.lines = append(s.lines, formatRequests(effects.Requests)...)
 	for _, request := range effects.Requests {
+		if command, isCommand := request.Message.(*workerpb.Command); isCommand {
+			s.trackCopies(request.Host, command)
+		}
 		if isAwaited(request.Message) {
 			s.pending = append(s.pending, request)
 		} else {

@@ -22,7 +22,7 @@ const (
 	maxCutBackoff = 2 * time.Second
 	// maxHeldAbortCount aborted cuts in a row, while the job is held, lead to a restart.
 	maxHeldAbortCount = 12
-	// replicaAvoidancePeriod is how long a host that failed to store a copy is avoided.
+	// replicaAvoidancePeriod is how long a host that failed to store a copy is avoided. A disk is avoided until the next commit at least.
 	replicaAvoidancePeriod = 30 * time.Second
 )
 
@@ -59,6 +59,8 @@ type failedReplica struct {
 	reporter   string
 	time       time.Time
 	isDiskFull bool
+	// awaitsCommit is set for a fault of the host's disk, since an attempt can outlast replicaAvoidancePeriod.
+	awaitsCommit bool
 }
 
 func (c *Coordinator) getInterval() time.Duration {
@@ -108,14 +110,14 @@ func (c *Coordinator) scheduleCut(savedTime time.Time) {
 // newPlanRequest returns a request for the replica hosts of a cut that starts now.
 func (c *Coordinator) newPlanRequest() *gangpb.PlanCheckpointRequest {
 	c.schedule.failedReplicas = slices.DeleteFunc(c.schedule.failedReplicas, func(replica failedReplica) bool {
-		return c.now.Sub(replica.time) > replicaAvoidancePeriod
+		return !replica.awaitsCommit && c.now.Sub(replica.time) > replicaAvoidancePeriod
 	})
 	request := &gangpb.PlanCheckpointRequest{Job: c.getIncarnation(), ExpectedDuration: durationpb.New(c.estimateCutDuration())}
 	request.AbortedOperation, request.WasDiskFull = c.schedule.abortedOperation, c.schedule.wasDiskFull
 	// Aborted cuts may have filled those disks, and other hosts may lack the space for a further copy.
 	retriesFullDisks := c.schedule.abortCount > 0 && c.schedule.abortCount%2 == 0
 	for _, replica := range c.schedule.failedReplicas {
-		if !retriesFullDisks || !replica.isDiskFull {
+		if (!retriesFullDisks || !replica.isDiskFull) && !slices.Contains(request.AvoidHosts, replica.host) {
 			request.AvoidHosts = append(request.AvoidHosts, replica.host)
 		}
 	}
@@ -126,6 +128,9 @@ func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 	s := &c.schedule
 	s.abortCount, s.heldAbortCount, s.timeoutCount, s.isRefusalReported = 0, 0, 0, false
 	s.abortedOperation, s.wasDiskFull = 0, false
+	for index := range s.failedReplicas {
+		s.failedReplicas[index].awaitsCommit = false
+	}
 	s.history.Add(duration)
 }
 
@@ -134,19 +139,29 @@ func (c *Coordinator) backOffAfterAbort(cause error) {
 	s := &c.schedule
 	s.retryTime = c.now.Add(retry.ComputeBackoff(minCutBackoff, s.abortCount, maxCutBackoff))
 	s.abortCount++
-	if failure := stepfailure.Classify(cause, workerpb.Transient); failure.Host != "" {
-		isDiskFull := failure.Cause.GetKind() == gangpb.CauseDiskFull
-		s.failedReplicas = append(s.failedReplicas, failedReplica{host: failure.Host, reporter: failure.Reporter, time: c.now, isDiskFull: isDiskFull})
-		s.wasDiskFull = s.wasDiskFull || isDiskFull
-	}
+	c.recordFailedReplica(stepfailure.Classify(cause, workerpb.Transient))
 	if errors.Is(cause, ErrRefused) && !s.isRefusalReported {
 		s.isRefusalReported = true
 		c.emit(c.newCutEvent(gangpb.EventCheckpointAborted, "", fmt.Sprintf("waits: %v", cause)))
 	}
 }
 
+// recordFailedReplica replaces an equal earlier entry, so the list is bounded however many cuts abort.
+func (c *Coordinator) recordFailedReplica(failure *workerpb.Failure) {
+	if failure.Host == "" {
+		return
+	}
+	s, isDiskFull := &c.schedule, failure.Cause.GetKind() == gangpb.CauseDiskFull
+	s.failedReplicas = slices.DeleteFunc(s.failedReplicas, func(other failedReplica) bool {
+		return other.host == failure.Host && other.reporter == failure.Reporter && other.isDiskFull == isDiskFull
+	})
+	s.failedReplicas = append(s.failedReplicas, failedReplica{failure.Host, failure.Reporter, c.now, isDiskFull, isDiskFull || failure.IsReplicaDiskFault})
+	s.wasDiskFull = s.wasDiskFull || isDiskFull
+}
+
+// avoidReplica is for a host whose disk may hang. host is empty in a cluster of one host.
 func (c *Coordinator) avoidReplica(host string) {
-	c.schedule.failedReplicas = append(c.schedule.failedReplicas, failedReplica{host: host, time: c.now})
+	c.recordFailedReplica(&workerpb.Failure{Host: host, IsReplicaDiskFault: true})
 }
 
 // lacksReplicaHost reports whether cause is a refused plan, or the disk of a host that the job does not

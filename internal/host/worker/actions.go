@@ -145,7 +145,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.FinishCapture:
 		return j.finishCapture(current, action.IsAlone, result)
 	case sequencer.SaveImages:
-		return j.runDetachably(current, func() error { return j.saveImages(current, command.GetSave(), result) })
+		return j.runDetachably(current, func() error { return j.saveImages(current, command, result) })
 	case sequencer.ScanMemory:
 		if command.GetPresave().GetPrestages() {
 			return j.scanForPrestaging(current)
@@ -159,7 +159,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 		if command.GetPresave().Prestages {
 			return prestageMemory(current)
 		}
-		return j.runDetachably(current, func() error { return j.presaveImages(current, command.GetPresave(), result) })
+		return j.runDetachably(current, func() error { return j.presaveImages(current, command, result) })
 	case sequencer.ProbeSource:
 		return j.probeSource(current, command.GetProbe(), result)
 	case sequencer.CopyMemory:

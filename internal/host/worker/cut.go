@@ -101,11 +101,12 @@ func (j *job) releaseSharedSnapshots(current *operation) {
 	}
 }
 
-func (j *job) saveImages(current *operation, step *workerpb.Save, result *workerpb.Result) error {
+func (j *job) saveImages(current *operation, command *workerpb.Command, result *workerpb.Result) error {
+	step := command.GetSave()
 	if step.IsLocal {
 		return j.writeRankImages(current)
 	}
-	saver := j.newSaver(current, step.Plan, step.ReplicaTimeout.AsDuration(), result)
+	saver := j.newSaver(current, command.Sequence, step.Plan, step.ReplicaTimeout.AsDuration(), result)
 	for index, series := range current.series {
 		write := saver.newWriteFunc(series.images)
 		if series.isWritten {
@@ -120,12 +121,11 @@ func (j *job) saveImages(current *operation, step *workerpb.Save, result *worker
 	}
 	saver.startVolume()
 	if j.shared != nil {
-		replica := step.Plan.DirectoryReplica
-		saver.startImage("job directory", replica, saver.newDirectoryWriteFunc(j.shared), func(image *gangpb.SavedImage) { result.Directory = image })
-		saver.start("logs", j.shared.logImages, replica, func(image *gangpb.SavedImage) { result.Logs = image })
+		saver.startSharedImage("job directory", j.shared.directoryImages, saver.newDirectoryWriteFunc(j.shared), &result.Directory)
+		saver.startSharedImage("logs", j.shared.logImages, saver.newWriteFunc(j.shared.logImages), &result.Logs)
 		if archiver := j.shared.hostFiles; !j.stopped && !current.omitsRanks {
 			archiver.images.snapshot = &archiveSnapshot{archiver: archiver, save: step}
-			saver.start("host files", archiver.images, replica, func(image *gangpb.SavedImage) { result.HostFiles = image })
+			saver.startSharedImage("host files", archiver.images, saver.newWriteFunc(archiver.images), &result.HostFiles)
 		}
 	}
 	return saver.tasks.Wait()

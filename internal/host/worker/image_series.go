@@ -37,8 +37,17 @@ type imageSeries struct {
 	// holderAddresses names the other stores that had the base, or an ancestor of it, when that was saved. baseMu guards it.
 	holderAddresses []string
 
+	// progress is that of the newest image, or nil before its first write.
+	progress atomic.Pointer[imageProgress]
+
 	mu     sync.Mutex
 	writer *store.Writer
+}
+
+// imageProgress measures the transfers of an image's lineage from the creation of its writer on.
+type imageProgress struct {
+	writer     *store.Writer
+	startBytes uint64
 }
 
 func newImageSeries(blocks *store.Store, jobID string) *imageSeries {
@@ -92,9 +101,45 @@ func (s *imageSeries) getWriter(ctx context.Context) (*store.Writer, error) {
 	if err := s.fetchBase(ctx); err != nil {
 		return nil, err
 	}
-	writer, err := s.store.NewWriter(ctx, s.jobID, s.base, store.WriterOptions{StreamTo: s.streamTo, StreamContext: s.streamContext})
+	writer, err := s.newWriter(ctx, s.base)
 	s.writer = writer
 	return writer, err
+}
+
+func (s *imageSeries) newWriter(ctx context.Context, base *store.Image) (*store.Writer, error) {
+	writer, err := s.store.NewWriter(ctx, s.jobID, base, store.WriterOptions{StreamTo: s.streamTo, StreamContext: s.streamContext})
+	if err == nil {
+		s.progress.Store(&imageProgress{writer, writer.GetTransferredBytes()})
+	}
+	return writer, err
+}
+
+// getTransferredBytes may be called at any time.
+func (s *imageSeries) getTransferredBytes() uint64 {
+	if progress := s.progress.Load(); progress != nil {
+		return progress.writer.GetTransferredBytes() - progress.startBytes
+	}
+	return 0
+}
+
+// beginSave makes the stream of the pending snapshot end with streamContext, and estimates the size of its image.
+func (s *imageSeries) beginSave(streamContext context.Context) (sizeBytes uint64) {
+	if s.snapshot != nil && s.writer == nil {
+		s.streamContext = streamContext
+		s.progress.Store(nil)
+	}
+	if s.base != nil {
+		sizeBytes = s.base.GetSizeBytes()
+	}
+	return max(sizeBytes, s.countPendingBytes())
+}
+
+// countPendingBytes returns the changes in the pending snapshot, or 0 if they are unknown.
+func (s *imageSeries) countPendingBytes() uint64 {
+	if sized, isSized := s.snapshot.(SizedSnapshot); isSized {
+		return sized.GetChangedBytes()
+	}
+	return 0
 }
 
 func (s *imageSeries) fetchBase(ctx context.Context) error {
@@ -135,9 +180,7 @@ func (s *imageSeries) setBase(image *store.Image) {
 func (s *imageSeries) writeSnapshot(ctx context.Context, streamTo string) (storedBytes uint64, err error) {
 	defer s.discard()
 	s.streamTo = streamTo
-	if sized, isSized := s.snapshot.(SizedSnapshot); isSized {
-		pacing.GetTransfer(ctx, nil).AddExpectedBytes(int64(sized.GetChangedBytes()))
-	}
+	pacing.GetTransfer(ctx, nil).AddExpectedBytes(int64(s.countPendingBytes()))
 	if err := s.snapshot.WriteTo(ctx, s); err != nil {
 		return 0, fmt.Errorf("write image: %w", err)
 	}

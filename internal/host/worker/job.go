@@ -66,12 +66,13 @@ type job struct {
 	// publishedJob is the newest record that Host.RecordPublications has passed, or nil. mu guards it.
 	publishedJob *gangpb.Job
 	// reportDue wakes the coordinator's Watch.
-	reportDue    chan struct{}
-	sampling     timedcall.Call[*workerpb.Report]
-	hostFiles    hostfile.Set
-	volumeLinks  volumeLinks
-	rescue       rescueState
-	rankReplicas rankReplicas
+	reportDue   chan struct{}
+	sampling    timedcall.Call[*workerpb.Report]
+	hostFiles   hostfile.Set
+	volumeLinks volumeLinks
+	rescue      rescueState
+	// replicas is that of the newest Save or Presave step, or nil.
+	replicas atomic.Pointer[replicaTable]
 	// outsideWrites closes when the ranks are killed.
 	outsideWrites writeFence
 	// actions counts the running actions.
@@ -162,7 +163,7 @@ func (j *job) execute(command *workerpb.Command, result *workerpb.Result) error 
 		result.Repinned = j.repinRanks(step.Repin.Ranks)
 		return nil
 	case *workerpb.Command_Redirect:
-		j.rankReplicas.redirect(step.Redirect)
+		j.replicas.Load().redirect(command.Sequence, step.Redirect)
 		return nil
 	case *workerpb.Command_Finish:
 		return j.runStep(command, result)

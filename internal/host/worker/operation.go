@@ -29,6 +29,8 @@ type operation struct {
 	isCommitted bool
 	// series holds, by index, the ranks of which the operation takes images.
 	series map[int]*rankSeries
+	// changedBytes is the changed memory of all ranks at the start of a presave.
+	changedBytes uint64
 	// hasScannedForPrestaging is set from the first of the two scans on.
 	hasScannedForPrestaging bool
 	// probeReference names the image that a migration's source serves for Probe.

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -29,11 +30,11 @@ func (j *job) scanForPresave(current *operation) error {
 	}
 	members := j.listMembers()
 	if len(current.series) == 0 {
-		var changedBytes uint64
+		current.changedBytes = 0
 		for _, m := range members {
-			changedBytes += m.CountChangedBytes()
+			current.changedBytes += m.CountChangedBytes()
 		}
-		if len(members) == 0 || changedBytes < j.group.GetStagingMemory().Free+minPresaveShortfall {
+		if len(members) == 0 || current.changedBytes < j.group.GetStagingMemory().Free+minPresaveShortfall {
 			return nil
 		}
 	}
@@ -59,13 +60,30 @@ func observeMemory(current *operation) error {
 	return current.ctx.Err()
 }
 
-// presaveImages pins its images, because the replica hosts would otherwise collect their blocks before the cut.
-func (j *job) presaveImages(current *operation, step *workerpb.Presave, result *workerpb.Result) error {
-	saver := j.newSaver(current, step.Plan, step.ReplicaTimeout.AsDuration(), result)
+// presaveImages pins its images provisionally, because the replica hosts would otherwise collect their blocks before the cut.
+func (j *job) presaveImages(current *operation, command *workerpb.Command, result *workerpb.Result) error {
+	step := command.GetPresave()
+	saver := j.newSaver(current, command.Sequence, step.Plan, step.ReplicaTimeout.AsDuration(), result)
+	saver.pin = j.config.pinProvisionally
+	spareBytes := j.measureSpareBytes(current, step.Plan)
 	for index, series := range current.series {
-		if series.images.snapshot != nil {
+		if pendingBytes := series.images.countPendingBytes(); pendingBytes > spareBytes {
+			j.logger.Debug("presave skips a rank for lack of disk space", "rank", index, "bytes", pendingBytes, "spare_bytes", spareBytes)
+			series.images.discard()
+		} else if series.images.snapshot != nil {
+			spareBytes -= pendingBytes
 			saver.startRankImage(index, series.images, saver.newWriteFunc(series.images), func(*gangpb.SavedImage) {})
 		}
 	}
 	return saver.tasks.Wait()
+}
+
+// measureSpareBytes returns how much a presave may store, so that the cut fits even if it replaces every presaved page.
+// A host that stores second copies leaves half of its free space to them.
+func (j *job) measureSpareBytes(current *operation, plan *gangpb.CheckpointPlan) uint64 {
+	_, freeBytes := j.config.Store.GetUsage()
+	if slices.Contains(plan.RankReplicas, j.config.Name) || len(j.config.Store.ListJobs()) > 1 {
+		freeBytes /= 2
+	}
+	return freeBytes - min(freeBytes, current.changedBytes)
 }

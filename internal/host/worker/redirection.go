@@ -2,75 +2,143 @@ package worker
 
 import (
 	"context"
-	"errors"
+	"maps"
+	"slices"
 	"sync"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
-
-var errRedirected = errors.New("the image has another replica host")
 
 // replicaHost is where an image's second copy goes. It is zero in a cluster of one host.
 type replicaHost struct {
 	name, address string
 }
 
-// replicaChoice is the replica host of one image, which a Redirect command can replace once.
+// replicaAttempt is the transfer to one replica host, from its choice until the next Redirect.
+type replicaAttempt struct {
+	replicaHost
+	// ctx ends once the attempt has failed or is replaced.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	replaced chan struct{}
+	// failure is guarded by replicaTable.mu.
+	failure *workerpb.Failure
+}
+
+func newReplicaAttempt(stepContext context.Context, host replicaHost) *replicaAttempt {
+	ctx, cancel := context.WithCancel(stepContext)
+	return &replicaAttempt{replicaHost: host, ctx: ctx, cancel: cancel, replaced: make(chan struct{})}
+}
+
+// replicaChoice is the state of one workerpb.PendingCopy.
 type replicaChoice struct {
-	planned replicaHost
-	// redirected ends once replacement is set.
-	redirected     context.Context
-	markRedirected context.CancelFunc
-	replacement    replicaHost
+	sequence uint64
+	attempt  *replicaAttempt
+	// sizes has the images that are being saved, and begun those too that are finished.
+	sizes map[*imageSeries]uint64
+	begun []*imageSeries
 }
 
-func newReplicaChoice(planned replicaHost) *replicaChoice {
-	choice := &replicaChoice{planned: planned}
-	choice.redirected, choice.markRedirected = context.WithCancel(context.Background())
-	return choice
-}
-
-func (c *replicaChoice) getCurrent() replicaHost {
-	if c.redirected.Err() != nil {
-		return c.replacement
-	}
-	return c.planned
-}
-
-// watchRedirection returns a context that ends with errRedirected once host is no longer the choice.
-func (c *replicaChoice) watchRedirection(ctx context.Context, host replicaHost) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(c.redirected, func() {
-		if c.replacement != host {
-			cancel(errRedirected)
-		}
-	})
-	return ctx, func() {
-		stop()
-		cancel(nil)
-	}
-}
-
-// rankReplicas holds the choices of the newest Save or Presave step.
-type rankReplicas struct {
-	mu        sync.Mutex
+// replicaTable is this host's part of the replica hosts of one Save or Presave step. Only the coordinator chooses
+// them: the host reports a failure, and keeps its images until a Redirect or the end of the step.
+type replicaTable struct {
+	// ctx ends with the step.
+	ctx       context.Context
+	plan      *gangpb.CheckpointPlan
 	operation uint64
-	byRank    map[int]*replicaChoice
+	sequence  uint64
+
+	mu sync.Mutex
+	// choices is by workerpb.PendingCopy.Index.
+	choices map[int]*replicaChoice
 }
 
-func (r *rankReplicas) replace(operation uint64, byRank map[int]*replicaChoice) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.operation, r.byRank = operation, byRank
+func (t *replicaTable) getDirectoryIndex() int { return len(t.plan.GetRankReplicas()) }
+
+func (t *replicaTable) getChoiceLocked(index int) *replicaChoice {
+	if t.choices[index] == nil {
+		name := t.plan.GetDirectoryReplica()
+		if index < t.getDirectoryIndex() {
+			name = t.plan.RankReplicas[index]
+		}
+		attempt := newReplicaAttempt(t.ctx, replicaHost{name, t.plan.GetAddresses()[name].GetControl()})
+		t.choices[index] = &replicaChoice{sequence: t.sequence, attempt: attempt, sizes: map[*imageSeries]uint64{}}
+	}
+	return t.choices[index]
 }
 
-func (r *rankReplicas) redirect(step *workerpb.Redirect) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for rank, name := range step.Replicas {
-		if choice := r.byRank[int(rank)]; choice != nil && step.Operation == r.operation && choice.redirected.Err() == nil {
-			choice.replacement = replicaHost{name, step.Addresses[name]}
-			choice.markRedirected()
+func (t *replicaTable) getAttempt(index int) *replicaAttempt {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.getChoiceLocked(index).attempt
+}
+
+// setPending lists the newest image of images in the reports, until setFinished.
+func (t *replicaTable) setPending(index int, images *imageSeries, sizeBytes uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	choice := t.getChoiceLocked(index)
+	if choice.sizes[images] = sizeBytes; !slices.Contains(choice.begun, images) {
+		choice.begun = append(choice.begun, images)
+	}
+}
+
+func (t *replicaTable) setFinished(index int, images *imageSeries) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.choices[index].sizes, images)
+}
+
+// recordFailure does nothing if attempt has ended.
+func (t *replicaTable) recordFailure(attempt *replicaAttempt, failure *workerpb.Failure) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if attempt.ctx.Err() == nil {
+		attempt.failure = failure
+		attempt.cancel()
+	}
+}
+
+// redirect does nothing if t is nil.
+func (t *replicaTable) redirect(sequence uint64, step *workerpb.Redirect) {
+	if t == nil || step.Operation != t.operation {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for index, name := range step.Replicas {
+		choice, host := t.getChoiceLocked(int(index)), replicaHost{name, step.Addresses[name]}
+		if sequence <= choice.sequence {
+			continue
+		}
+		choice.sequence = sequence
+		if previous := choice.attempt; previous.replicaHost != host || previous.failure != nil {
+			choice.attempt = newReplicaAttempt(t.ctx, host)
+			previous.cancel()
+			close(previous.replaced)
 		}
 	}
+}
+
+// listPendingCopies returns nil if t is nil.
+func (t *replicaTable) listPendingCopies() (copies []*workerpb.PendingCopy) {
+	if t == nil || t.ctx.Err() != nil {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, index := range slices.Sorted(maps.Keys(t.choices)) {
+		choice := t.choices[index]
+		if len(choice.sizes) == 0 || choice.attempt.name == "" {
+			continue
+		}
+		pending := &workerpb.PendingCopy{Index: uint32(index), Sequence: choice.sequence, Failure: choice.attempt.failure}
+		for _, images := range choice.begun {
+			pending.SizeBytes += choice.sizes[images]
+			pending.TransferredBytes += images.getTransferredBytes()
+		}
+		copies = append(copies, pending)
+	}
+	return copies
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -51,6 +52,59 @@ func TestRedirectedSaveEndsOnTheNewReplica(t *testing.T) {
 		t.Fatalf("holders are %v, expected the store of b as the second", saved.Holders)
 	}
 
+	h.check(h.a.store.RemoveJob(h.job.Id))
+	h.job.Incarnation, h.job.Checkpoint = 2, &gangpb.Checkpoint{Ranks: []*gangpb.SavedImage{saved, saved}}
+	h.startIncarnation()
+	if state := h.a.getRank(0).getState(); state.memory != 41 {
+		t.Errorf("restored rank is %+v, expected memory 41", state)
+	}
+}
+
+// waitForReplicaFailure returns the pending copy of host a's rank, once its transfer to replica has failed.
+func (h *harness) waitForReplicaFailure(replica string, results <-chan *workerpb.Result) *workerpb.PendingCopy {
+	h.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if len(results) > 0 {
+			h.t.Fatalf("the save ended with %v, expected it to wait for another host than %s", <-results, replica)
+		}
+		if copies := h.a.ListPendingCopies(h.getIncarnation()); len(copies) == 1 && copies[0].Failure.GetHost() == replica {
+			return copies[0]
+		}
+	}
+	h.t.Fatalf("no failure of %s was reported within %v", replica, waitTimeout)
+	return nil
+}
+
+func TestSaveOutlastsFailedReplicaHosts(t *testing.T) {
+	h := newHarness(t, longInterval)
+	setMemory(h.a.getRank(0), 41)
+	for _, name := range []string{"c", "d"} {
+		h.check(h.startHost(name).store.Close())
+	}
+	h.runSteps(h.a, 2, newFreeze(), newCapture(), newResume())
+	save := h.addFence(2, h.newSave())
+	save.GetSave().Plan.RankReplicas[0] = "c"
+	results := make(chan *workerpb.Result, 1)
+	go func() { results <- h.execute(h.a, save) }()
+	newRedirect := func(replica string) *workerpb.Command {
+		step := &workerpb.Redirect{Operation: 2, Replicas: map[uint32]string{0: replica}, Addresses: map[string]string{replica: h.job.Addresses[replica].Control}}
+		return h.addFence(0, &workerpb.Command{Step: &workerpb.Command_Redirect{Redirect: step}})
+	}
+
+	h.waitForReplicaFailure("c", results)
+	delayed, redirect := newRedirect("c"), newRedirect("d")
+	h.execute(h.a, redirect)
+	h.execute(h.a, delayed)
+	if pending := h.waitForReplicaFailure("d", results); pending.Sequence != redirect.Sequence || pending.SizeBytes == 0 || pending.TransferredBytes == 0 {
+		t.Errorf("the pending copy is %v, expected sequence %d, a size and progress", pending, redirect.Sequence)
+	}
+	h.execute(h.a, newRedirect("b"))
+	result := <-results
+	if result.Failure != nil || result.Images[0].Image.Holders[1].StoreId != h.b.store.GetID() {
+		t.Fatalf("the result is %v, expected the store of b as the second holder", result)
+	}
+
+	saved := result.Images[0].Image
 	h.check(h.a.store.RemoveJob(h.job.Id))
 	h.job.Incarnation, h.job.Checkpoint = 2, &gangpb.Checkpoint{Ranks: []*gangpb.SavedImage{saved, saved}}
 	h.startIncarnation()

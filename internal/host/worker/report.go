@@ -62,6 +62,7 @@ func (j *job) sampleRanks() *workerpb.Report {
 func (j *job) buildReport() *workerpb.Report {
 	sampled, _ := j.sampling.Run(samplingTimeout, j.sampleRanks)
 	report := &workerpb.Report{Signals: sampled.GetSignals(), Samples: sampled.GetSamples(), TransferredBytes: sampled.GetTransferredBytes()}
+	report.PendingCopies = j.replicas.Load().listPendingCopies()
 	for _, m := range j.listMembers() {
 		if exit := m.GetExit(); exit != nil && !m.withholdsExit(exit) {
 			report.Exits = append(report.Exits, exit)

@@ -14,42 +14,31 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
-// saver stores the images of one cut here and on their replica hosts.
+// saver stores the images of one cut here and on their replica hosts. Only a fault of this host fails it.
 type saver struct {
-	job     *job
-	current *operation
-	plan    *gangpb.CheckpointPlan
-	result  *workerpb.Result
-	tasks   *errgroup.Group
-	ctx     context.Context
+	job      *job
+	current  *operation
+	replicas *replicaTable
+	result   *workerpb.Result
+	tasks    *errgroup.Group
+	ctx      context.Context
 
 	replicaTimeout time.Duration
-	// rankChoices is by rank.
-	rankChoices map[int]*replicaChoice
+	// pin is Config.pinOnTwoHosts, except in a presave.
+	pin func(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error)
 }
 
 // maxConcurrentImageCount bounds the images of one job that a host saves at once. Each has its own connections and pings.
 const maxConcurrentImageCount = 24
 
-func (j *job) newSaver(current *operation, plan *gangpb.CheckpointPlan, replicaTimeout time.Duration, result *workerpb.Result) *saver {
-	s := &saver{job: j, current: current, plan: plan, replicaTimeout: replicaTimeout, result: result}
+// newSaver takes the sequence of the step's command.
+func (j *job) newSaver(current *operation, sequence uint64, plan *gangpb.CheckpointPlan, replicaTimeout time.Duration, result *workerpb.Result) *saver {
+	s := &saver{job: j, current: current, replicaTimeout: replicaTimeout, result: result, pin: j.config.pinOnTwoHosts}
 	s.tasks, s.ctx = errgroup.WithContext(current.ctx)
 	s.tasks.SetLimit(maxConcurrentImageCount)
-	s.rankChoices = map[int]*replicaChoice{}
-	for index := range current.series {
-		s.rankChoices[index] = s.newReplicaChoice(plan.RankReplicas[index])
-	}
-	j.rankReplicas.replace(current.number, s.rankChoices)
+	s.replicas = &replicaTable{ctx: s.ctx, plan: plan, operation: current.number, sequence: sequence, choices: map[int]*replicaChoice{}}
+	j.replicas.Store(s.replicas)
 	return s
-}
-
-func (s *saver) newReplicaChoice(name string) *replicaChoice {
-	return newReplicaChoice(replicaHost{name, s.plan.Addresses[name].GetControl()})
-}
-
-// start saves the pending snapshot of images in the background, and then calls record.
-func (s *saver) start(name string, images *imageSeries, replica string, record func(*gangpb.SavedImage)) {
-	s.startImage(name, replica, s.newWriteFunc(images), record)
 }
 
 // newWriteFunc returns the function that writes the pending snapshot of images.
@@ -70,52 +59,83 @@ func (s *saver) newWriteFunc(images *imageSeries) writeImageFunc {
 // writeImageFunc returns a handle of a new image, and the bytes that it added.
 type writeImageFunc func(ctx context.Context, replicaAddress string) (*store.Image, uint64, error)
 
-// startImage writes and pins an image in the background, and then calls record.
-func (s *saver) startImage(name, replica string, write writeImageFunc, record func(*gangpb.SavedImage)) {
-	s.tasks.Go(func() error { return s.saveImage(name, s.newReplicaChoice(replica), write, record) })
-}
+// recordImageFunc gets an image that both hosts have, and the second of them.
+type recordImageFunc func(*gangpb.SavedImage, replicaHost)
 
-// startRankImage is startImage for an image that the coordinator may redirect.
-func (s *saver) startRankImage(index int, images *imageSeries, write writeImageFunc, record func(*gangpb.SavedImage)) {
-	choice := s.rankChoices[index]
+// startImage writes and pins the next image of images in the background, and then calls record. index is that of workerpb.PendingCopy.
+func (s *saver) startImage(name string, index int, images *imageSeries, write writeImageFunc, record recordImageFunc) {
 	s.tasks.Go(func() error {
-		if images.snapshot != nil && choice.redirected.Err() == nil {
-			images.streamContext = choice.redirected
+		if err := s.saveImage(name, index, images, write, record); err != nil {
+			return fmt.Errorf("save %s: %w", name, classifyStoreError(err))
 		}
-		return s.saveImage(s.job.formatVM(index), choice, write, func(image *gangpb.SavedImage) {
-			images.setHolders(choice.getCurrent().address)
-			record(image)
-		})
+		return nil
 	})
 }
 
-func (s *saver) saveImage(name string, choice *replicaChoice, write writeImageFunc, record func(*gangpb.SavedImage)) error {
-	replica := choice.getCurrent()
-	ctx, stopWatching := s.job.config.watchReplica(s.ctx, replica.name, replica.address, s.replicaTimeout)
-	defer stopWatching()
+// startSharedImage is startImage for an image that goes to the directory's replica host.
+func (s *saver) startSharedImage(name string, images *imageSeries, write writeImageFunc, saved **gangpb.SavedImage) {
+	s.startImage(name, s.replicas.getDirectoryIndex(), images, write, func(image *gangpb.SavedImage, _ replicaHost) { *saved = image })
+}
+
+func (s *saver) startRankImage(index int, images *imageSeries, write writeImageFunc, record func(*gangpb.SavedImage)) {
+	s.startImage(s.job.formatVM(index), index, images, write, func(image *gangpb.SavedImage, replica replicaHost) {
+		images.setHolders(replica.address)
+		record(image)
+	})
+}
+
+func (s *saver) saveImage(name string, index int, images *imageSeries, write writeImageFunc, record recordImageFunc) error {
+	ctx, replica := s.ctx, s.replicas.getAttempt(index)
+	stopWatching := s.watchAttempt(name, replica)
+	defer func() { stopWatching() }()
+	s.replicas.setPending(index, images, images.beginSave(replica.ctx))
+	defer s.replicas.setFinished(index, images)
 	image, storedBytes, err := write(ctx, replica.address)
 	if err != nil {
-		return fmt.Errorf("save %s: %w", name, classifyStoreError(getCause(ctx, err)))
+		return err
 	}
 	defer image.Close()
+	s.replicas.setPending(index, images, image.GetSizeBytes())
 	generation := store.Generation{Incarnation: s.job.incarnation, Operation: s.current.number}
-	pinContext, stopPin := choice.watchRedirection(ctx, replica)
-	defer stopPin()
-	saved, err := s.job.config.pinOnTwoHosts(pinContext, image, generation, replica.name, replica.address)
-	if err != nil && errors.Is(context.Cause(pinContext), errRedirected) {
-		replica = choice.getCurrent()
-		ctx, stopWatching = s.job.config.watchReplica(s.ctx, replica.name, replica.address, s.replicaTimeout)
-		defer stopWatching()
-		saved, err = s.job.config.pinOnTwoHosts(ctx, image, generation, replica.name, replica.address)
+	for {
+		saved, err := s.pin(replica.ctx, image, generation, replica.name, replica.address)
+		if err == nil {
+			s.current.update(func() {
+				s.result.StoredBytes += storedBytes
+				record(saved, replica.replicaHost)
+			})
+			return nil
+		}
+		if _, isReplicaFault := errors.AsType[*workerpb.Failure](err); isReplicaFault {
+			s.reportFailure(name, replica, err)
+		} else if replica.ctx.Err() == nil {
+			return err
+		}
+		stopWatching()
+		select {
+		case <-replica.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		replica = s.replicas.getAttempt(index)
+		stopWatching = s.watchAttempt(name, replica)
 	}
-	if err != nil {
-		return fmt.Errorf("save %s: %w", name, classifyStoreError(getCause(ctx, err)))
-	}
-	s.current.update(func() {
-		s.result.StoredBytes += storedBytes
-		record(saved)
+}
+
+// watchAttempt fails attempt if its host is silent before stop is called.
+func (s *saver) watchAttempt(name string, attempt *replicaAttempt) (stop context.CancelFunc) {
+	ctx, stop := s.job.config.watchReplica(attempt.ctx, attempt.name, attempt.address, s.replicaTimeout)
+	context.AfterFunc(ctx, func() {
+		if silence, isSilent := errors.AsType[*workerpb.Failure](context.Cause(ctx)); isSilent {
+			s.reportFailure(name, attempt, silence)
+		}
 	})
-	return nil
+	return stop
+}
+
+func (s *saver) reportFailure(name string, attempt *replicaAttempt, err error) {
+	s.replicas.recordFailure(attempt, stepfailure.Classify(fmt.Errorf("save %s: %w", name, err), workerpb.Transient))
+	wake(s.job.reportDue)
 }
 
 // classifyStoreError restarts the job if this host has lost blocks that its next images inherit.
@@ -170,8 +190,24 @@ func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generati
 	}, nil
 }
 
-// describeReplicaFailure classifies err, which store.Image.Replicate returned for the host replica.
-func (c *Config) describeReplicaFailure(replica string, err error) *workerpb.Failure {
+// pinProvisionally is pinOnTwoHosts for an image that is only the base of the cut's. It returns no description.
+func (c *Config) pinProvisionally(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return image.PinProvisionally(ctx, generation) })
+	if replica != "" {
+		tasks.Go(func() error {
+			return c.describeReplicaFailure(replica, image.ReplicateProvisionally(ctx, replicaAddress, generation))
+		})
+	}
+	return nil, tasks.Wait()
+}
+
+// describeReplicaFailure classifies err, which store.Image.Replicate returned for the host replica. The result is a
+// *workerpb.Failure, unless err is nil or this host has lost a block.
+func (c *Config) describeReplicaFailure(replica string, err error) error {
+	if err == nil || errors.Is(err, store.ErrLost) {
+		return err
+	}
 	isDiskFault := errors.Is(err, store.ErrDiskFull) || errors.Is(err, store.ErrRemoteFailure)
 	if errors.Is(err, store.ErrUnavailable) && !isDiskFault {
 		return stepfailure.NewForLink(c.Name, replica, err)

@@ -146,7 +146,7 @@ func (v *volume) recordImage(image, base *store.Image) {
 func writeVolume(ctx context.Context, images *imageSeries, snapshot *fsvolume.Snapshot, record func(image, base *store.Image)) (written *store.Image, storedBytes uint64, err error) {
 	err = snapshot.Write(ctx, func(baseImage fsvolume.Image, fill func(sparse.Writer) error) (fsvolume.Image, error) {
 		base, _ := baseImage.(*store.Image)
-		writer, err := images.store.NewWriter(ctx, images.jobID, base, store.WriterOptions{StreamTo: images.streamTo})
+		writer, err := images.newWriter(ctx, base)
 		if err != nil {
 			return nil, err
 		}
@@ -180,15 +180,21 @@ func (j *job) captureVolume(current *operation) (err error) {
 	return err
 }
 
-// selectReplica returns the replica of one of ranks: the volume's previous one if possible, which has
-// most of its blocks.
-func (v *volume) selectReplica(plan *gangpb.CheckpointPlan, ranks []int) string {
+// selectRank returns the one of ranks whose replica host the volume shares: the volume's previous one if possible,
+// which has most of its blocks.
+func (v *volume) selectRank(plan *gangpb.CheckpointPlan, ranks []int) int {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !slices.ContainsFunc(ranks, func(rank int) bool { return plan.RankReplicas[rank] == v.replica }) {
-		v.replica = plan.RankReplicas[slices.Min(ranks)]
+	if position := slices.IndexFunc(ranks, func(rank int) bool { return plan.RankReplicas[rank] == v.replica }); position >= 0 {
+		return ranks[position]
 	}
-	return v.replica
+	return slices.Min(ranks)
+}
+
+func (v *volume) setReplica(generation store.Generation, replica replicaHost) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.replica, v.presaveTarget = replica.name, &presaveTarget{generation, replica.name, replica.address}
 }
 
 // startVolume saves the cut's snapshot of the volume in the background. It streams nothing while it
@@ -201,21 +207,21 @@ func (s *saver) startVolume() {
 		}
 		return
 	}
-	replica := j.volume.selectReplica(s.plan, s.current.volumeRanks)
-	j.volume.mu.Lock()
-	j.volume.presaveTarget = &presaveTarget{store.Generation{Incarnation: j.incarnation, Operation: s.current.number}, replica, s.plan.Addresses[replica].GetControl()}
-	j.volume.mu.Unlock()
+	index, generation := j.volume.selectRank(s.replicas.plan, s.current.volumeRanks), store.Generation{Incarnation: j.incarnation, Operation: s.current.number}
+	j.volume.setReplica(generation, s.replicas.getAttempt(index).replicaHost)
 	if snapshot == nil {
 		return
 	}
+	images := j.newImageSeries()
 	write := func(ctx context.Context, _ string) (*store.Image, uint64, error) {
-		return writeVolume(ctx, j.newImageSeries(), snapshot, j.volume.recordImage)
+		return writeVolume(ctx, images, snapshot, j.volume.recordImage)
 	}
-	s.startImage("files of host "+j.config.Name, replica, write, func(saved *gangpb.SavedImage) {
+	s.startImage("files of host "+j.config.Name, index, images, write, func(saved *gangpb.SavedImage, replica replicaHost) {
 		s.result.DirectoryVolume = saved
+		j.volume.setReplica(generation, replica)
 		j.volume.mu.Lock()
 		defer j.volume.mu.Unlock()
-		j.volume.pinned[s.current.number] = j.describeCopies(saved, s.plan.Addresses)
+		j.volume.pinned[s.current.number] = j.describeCopies(saved, map[string]*gangpb.HostAddress{replica.name: {Control: replica.address}})
 	})
 }
 

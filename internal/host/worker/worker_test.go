@@ -99,10 +99,15 @@ func TestFailedSaveIsAttributedToTheReplica(t *testing.T) {
 	setMemory(h.a.getRank(0), 1)
 	h.check(h.b.store.Close())
 	h.runSteps(h.a, 2, newFreeze(), newCapture(), newResume())
-	result := h.execute(h.a, h.addFence(2, h.newSave()))
-	h.expectFailure(result, workerpb.Transient)
-	if result.Failure.Host != "b" {
-		t.Errorf("failure %v is attributed to host %q, expected b", result.Failure, result.Failure.Host)
+	save, results := h.addFence(2, h.newSave()), make(chan *workerpb.Result, 1)
+	go func() { results <- h.execute(h.a, save) }()
+	if failure := h.waitForReplicaFailure("b", results).Failure; failure.Kind != workerpb.Transient {
+		t.Errorf("failure is %v, expected a transient one", failure)
+	}
+	h.expectRunning(h.a.getRank(0), true)
+	h.runSteps(h.a, 2, newFinish())
+	if result := <-results; result.Failure == nil {
+		t.Errorf("the aborted save returned %v, expected a failure", result)
 	}
 	h.expectRunning(h.a.getRank(0), true)
 }

@@ -1,0 +1,269 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+// A replica host's fault concerns only the images that it was to store. Their writers keep them, and send them to the
+// host that the leader names instead, while the step goes on. See journal/replica-replacement.md.
+const (
+	// maxReplacementCount replica hosts of one image that fail in a step point to its writer, and the next failure aborts the step.
+	maxReplacementCount = 3
+	// redirectRetryDelay is the wait for a report that confirms a Redirect.
+	redirectRetryDelay = time.Second
+)
+
+// replica is the second copy of the images that have one workerpb.PendingCopy.Index.
+type replica struct {
+	index        uint32
+	writer, host string
+	// formerHosts have been replaced in this step.
+	formerHosts []string
+	// sequence is that of the command that chose host. Reports with a lower one describe an earlier transfer.
+	sequence uint64
+	// redirectTime is zero unless a Redirect has been sent.
+	redirectTime time.Time
+	// isRepeated is set once a failed transfer to host has been repeated.
+	isRepeated bool
+
+	// pending is from the writer's newest report. It is nil if that did not list the copy, or preceded the choice of host.
+	pending *workerpb.PendingCopy
+	// startTime and progressTime date the first and the newest increase of transferredBytes.
+	transferredBytes        uint64
+	startTime, progressTime time.Time
+}
+
+// replicaTable is the one record of a running Save or Presave step's replica hosts.
+type replicaTable struct {
+	// entries is by index.
+	entries []*replica
+	// reported holds, by writer, the entries of its newest report.
+	reported map[string][]*replica
+	// failures are those for which a host has been replaced.
+	failures []*workerpb.Failure
+	// awaitsLeader is set while a request for replacements is open.
+	awaitsLeader bool
+	// hadOutage is set if the job has waited for a silent host or link during the step.
+	hadOutage bool
+	// reviewTime is the earliest next comparison of the copies' progress.
+	reviewTime time.Time
+}
+
+func (c *Coordinator) newReplicaTable(plan *gangpb.CheckpointPlan, sequence uint64) *replicaTable {
+	maps.Copy(c.job.Addresses, plan.Addresses)
+	table := &replicaTable{reported: map[string][]*replica{}, reviewTime: c.now.Add(minRedirectionDelay)}
+	for index, host := range append(slices.Clip(plan.RankReplicas), plan.DirectoryReplica) {
+		writer := c.job.Coordinator
+		if index < len(plan.RankReplicas) {
+			writer = c.job.Ranks[index].Host
+		}
+		table.entries = append(table.entries, &replica{index: uint32(index), writer: writer, host: host, sequence: sequence})
+	}
+	return table
+}
+
+// listHosts returns nil if t is nil.
+func (t *replicaTable) listHosts() (hosts []string) {
+	if t != nil {
+		for _, entry := range t.entries {
+			hosts = append(hosts, entry.host)
+		}
+	}
+	return hosts
+}
+
+func (t *replicaTable) isDirectory(entry *replica) bool { return int(entry.index) == len(t.entries)-1 }
+
+// observeCopies takes a report of a host whose answer to the owner's Save or Presave step is outstanding.
+func (c *Coordinator) observeCopies(current *operation, writer string, copies []*workerpb.PendingCopy) {
+	table := current.step.replicas
+	for _, entry := range table.reported[writer] {
+		entry.pending = nil
+	}
+	var reported, unconfirmed []*replica
+	for _, pending := range copies {
+		if int(pending.Index) >= len(table.entries) {
+			continue
+		}
+		entry := table.entries[pending.Index]
+		if pending.Sequence < entry.sequence {
+			if !entry.redirectTime.IsZero() && entry.writer == writer && c.now.Sub(entry.redirectTime) >= redirectRetryDelay {
+				unconfirmed = append(unconfirmed, entry)
+			}
+			continue
+		}
+		// After a local save, the rank may have left the writer.
+		entry.writer, entry.pending, reported = writer, pending, append(reported, entry)
+		if pending.TransferredBytes > entry.transferredBytes {
+			entry.transferredBytes, entry.progressTime = pending.TransferredBytes, c.now
+		}
+		if entry.startTime.IsZero() {
+			entry.startTime = c.now
+		}
+	}
+	table.reported[writer] = reported
+	if len(unconfirmed) > 0 {
+		c.sendRedirect(current, unconfirmed)
+	}
+}
+
+// listPendingCopies returns the entries that writer is known to be saving.
+func (s *step) listPendingCopies(writer string) []*replica {
+	if s.results[s.indexes[writer]] != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.replicas.reported[writer]), func(entry *replica) bool { return entry.pending == nil })
+}
+
+// reviewReplicas asks for other hosts in place of those that have failed or, if none has, of slow ones.
+func (c *Coordinator) reviewReplicas(owner protocol) {
+	current := owner.getOperation().step
+	table := current.replicas
+	if table.hadOutage = table.hadOutage || c.isInOutage(); table.awaitsLeader || c.isInOutage() {
+		return
+	}
+	var failed []*replica
+	for _, writer := range current.hosts {
+		for _, entry := range current.listPendingCopies(writer) {
+			failure, state := entry.pending.Failure, c.hosts[entry.host]
+			isSilence := failure.GetReporter() != ""
+			switch {
+			case failure == nil:
+			case isSilence && state != nil && c.detector.uptime-state.reportUptime > c.detector.getTimeouts().Suspicion:
+				// The job waits for this host anyway, or restarts.
+			case isSilence && (state != nil || table.hadOutage) && !entry.isRepeated:
+				// Both ends answer again, and the replica host has most of the image.
+				entry.isRepeated = true
+				c.redirect(owner.getOperation(), []*replica{entry})
+			case len(entry.formerHosts) >= maxReplacementCount:
+				c.abortForReplica(owner, failure)
+				return
+			default:
+				failed = append(failed, entry)
+			}
+		}
+	}
+	if len(failed) == 0 {
+		failed = c.listSlowCopies(current)
+	}
+	if len(failed) > 0 {
+		c.requestReplacements(owner, failed)
+	}
+}
+
+func (c *Coordinator) requestReplacements(owner protocol, entries []*replica) {
+	current, request := owner.getOperation().step, c.newPlanRequest()
+	table := current.replicas
+	var failures []*workerpb.Failure
+	for _, entry := range entries {
+		failure := entry.pending.Failure
+		replacement := &gangpb.ReplicaReplacement{
+			Writer: entry.writer, SizeBytes: entry.pending.SizeBytes, ExcludedHosts: append(slices.Clone(entry.formerHosts), entry.host), IsOptional: failure == nil,
+		}
+		if !table.isDirectory(entry) {
+			replacement.Rank = &entry.index
+		}
+		request.Replacements, failures = append(request.Replacements, replacement), append(failures, failure)
+	}
+	for _, failure := range slices.Concat(table.failures, failures) {
+		if failure.GetIsReplicaDiskFault() && !slices.Contains(request.AvoidHosts, failure.Host) {
+			request.AvoidHosts = append(request.AvoidHosts, failure.Host)
+		}
+	}
+	table.awaitsLeader = true
+	c.callLeader(request, func(reply Reply) {
+		if table.awaitsLeader = false; c.isOpen(owner) && owner.getOperation().step == current {
+			plan, _ := reply.Message.(*gangpb.CheckpointPlan)
+			c.applyReplacements(owner, entries, failures, plan)
+		}
+	})
+}
+
+// applyReplacements takes the leader's answer for entries, which is nil after a refusal. An element of failures is nil for a slow copy.
+func (c *Coordinator) applyReplacements(owner protocol, entries []*replica, failures []*workerpb.Failure, plan *gangpb.CheckpointPlan) {
+	current := owner.getOperation().step
+	table := current.replicas
+	var redirected []*replica
+	for position, entry := range entries {
+		failure, host := failures[position], ""
+		if position < len(plan.GetReplacements()) {
+			host = plan.Replacements[position]
+		}
+		switch {
+		case entry.pending == nil || current.results[current.indexes[entry.writer]] != nil:
+			continue
+		case host != "":
+			c.emitRedirection(table, entry, host, failure)
+			entry.formerHosts, entry.host, entry.isRepeated = append(entry.formerHosts, entry.host), host, false
+			c.job.Addresses[host] = plan.Addresses[host]
+			if failure == nil {
+				c.redirectionTimes[entry.index] = c.now
+			} else {
+				table.failures = append(table.failures, failure)
+			}
+		case failure == nil:
+			table.reviewTime = c.now.Add(minRedirectionDelay)
+			continue
+		case failure.Cause.GetKind() == gangpb.CauseDiskFull && !entry.isRepeated:
+			// A full store frees its provisional images and its garbage.
+			entry.isRepeated = true
+		default:
+			c.abortForReplica(owner, failure)
+			return
+		}
+		redirected = append(redirected, entry)
+	}
+	c.redirect(owner.getOperation(), redirected)
+}
+
+func (c *Coordinator) emitRedirection(table *replicaTable, entry *replica, host string, failure *workerpb.Failure) {
+	image, reason := gangpb.FormatRankImage(int(entry.index)), fmt.Sprintf("the transfer to host %s is slow", entry.host)
+	if table.isDirectory(entry) {
+		image = "the job directory"
+	}
+	if failure != nil {
+		reason = failure.Message
+	}
+	c.emit(c.newCutEvent(gangpb.EventSaveRedirected, entry.writer, fmt.Sprintf("sends %s from host %s to host %s instead: %s", image, entry.writer, host, reason)))
+}
+
+// redirect starts new transfers to the hosts of entries, in which those of one writer are adjacent.
+func (c *Coordinator) redirect(current *operation, entries []*replica) {
+	for len(entries) > 0 {
+		count := 1
+		for count < len(entries) && entries[count].writer == entries[0].writer {
+			count++
+		}
+		sequence := c.sendRedirect(current, entries[:count])
+		for _, entry := range entries[:count] {
+			entry.sequence, entry.pending, entry.progressTime = sequence, nil, c.now
+		}
+		entries = entries[count:]
+	}
+}
+
+// sendRedirect tells the one writer of entries their hosts. observeCopies repeats it if it is lost.
+func (c *Coordinator) sendRedirect(current *operation, entries []*replica) (sequence uint64) {
+	step := &workerpb.Redirect{Operation: current.number, Replicas: map[uint32]string{}, Addresses: map[string]string{}}
+	for _, entry := range entries {
+		step.Replicas[entry.index], step.Addresses[entry.host] = entry.host, c.job.Addresses[entry.host].GetControl()
+		entry.redirectTime = c.now
+	}
+	command := &workerpb.Command{Step: &workerpb.Command_Redirect{Redirect: step}}
+	c.broadcast([]string{entries[0].writer}, 0, command, func(results, *workerpb.Failure) {})
+	return command.Sequence
+}
+
+// abortForReplica ends an operation that has no other replica host. The next avoids all that have failed in it.
+func (c *Coordinator) abortForReplica(owner protocol, failure *workerpb.Failure) {
+	for _, earlier := range owner.getOperation().step.replicas.failures {
+		c.recordFailedReplica(earlier)
+	}
+	c.failOperation(owner, failure)
+}
