@@ -1191,9 +1191,6 @@ type PlanCheckpointRequest struct {
 	AbortedOperation uint64 `protobuf:"varint,20,opt,name=aborted_operation,json=abortedOperation" json:"aborted_operation,omitempty"`
 	// A cut has found a disk full since the last commit.
 	WasDiskFull bool `protobuf:"varint,21,opt,name=was_disk_full,json=wasDiskFull" json:"was_disk_full,omitempty"`
-	// If not 0, the plan is for a running save, and changes nothing. A replica host is empty unless it has that much
-	// free space and is not avoided.
-	ReplacementFreeBytes uint64 `protobuf:"varint,22,opt,name=replacement_free_bytes,json=replacementFreeBytes" json:"replacement_free_bytes,omitempty"`
 	// If not empty, the plan is for a running save. It has only replacements and addresses, and reserves no time.
 	Replacements []*ReplicaReplacement `protobuf:"bytes,30,rep,name=replacements" json:"replacements,omitempty"`
 	// The replica hosts that this cut uses already: by VM, and then that of the directory. The plan keeps each one that
@@ -1280,13 +1277,6 @@ func (x *PlanCheckpointRequest) GetWasDiskFull() bool {
 		return x.WasDiskFull
 	}
 	return false
-}
-
-func (x *PlanCheckpointRequest) GetReplacementFreeBytes() uint64 {
-	if x != nil {
-		return x.ReplacementFreeBytes
-	}
-	return 0
 }
 
 func (x *PlanCheckpointRequest) GetReplacements() []*ReplicaReplacement {
@@ -2656,7 +2646,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\vimage_bytes\x18\x05 \x01(\x04R\n" +
 	"imageBytes\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xf0\x03\n" +
+	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xc0\x03\n" +
 	"\x15PlanCheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12F\n" +
@@ -2665,10 +2655,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"avoidHosts\x12\x19\n" +
 	"\bcan_wait\x18\x05 \x01(\bR\acanWait\x12+\n" +
 	"\x11aborted_operation\x18\x14 \x01(\x04R\x10abortedOperation\x12\"\n" +
-	"\rwas_disk_full\x18\x15 \x01(\bR\vwasDiskFull\x124\n" +
-	"\x16replacement_free_bytes\x18\x16 \x01(\x04R\x14replacementFreeBytes\x12?\n" +
+	"\rwas_disk_full\x18\x15 \x01(\bR\vwasDiskFull\x12?\n" +
 	"\freplacements\x18\x1e \x03(\v2\x1b.gang.v1.ReplicaReplacementR\freplacements\x12)\n" +
-	"\x10current_replicas\x18\x17 \x03(\tR\x0fcurrentReplicas\"\xae\x01\n" +
+	"\x10current_replicas\x18\x17 \x03(\tR\x0fcurrentReplicasJ\x04\b\x16\x10\x17\"\xae\x01\n" +
 	"\x12ReplicaReplacement\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x19\n" +
 	"\x04rank\x18\x02 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04rank\x12\x1d\n" +

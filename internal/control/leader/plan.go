@@ -41,9 +41,6 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 	if len(request.GetReplacements()) > 0 && !isInput {
 		return c.replaceReplicas(j, request), nil
 	}
-	if request.GetReplacementFreeBytes() > 0 {
-		return c.planReplacements(j, sources, request)
-	}
 	replicas, err := c.selectCutReplicas(j, sources, request.GetAvoidHosts(), request.GetCurrentReplicas())
 	if err != nil {
 		return nil, err
@@ -67,24 +64,6 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		DirectoryReplica: replicas[len(replicas)-1],
 		Addresses:        c.collectAddresses(sources, replicas),
 	}, nil
-}
-
-// planReplacements offers no host whose disk the further copy could fill, because that would abort the whole cut.
-func (c *Core) planReplacements(j *job, sources []string, request *gangpb.PlanCheckpointRequest) (*gangpb.CheckpointPlan, error) {
-	excludedHosts := slices.Concat(request.GetAvoidHosts(), c.listHostNames(func(h *host) bool {
-		return h.load.GetStoreFreeBytes() < request.GetReplacementFreeBytes()
-	}))
-	replicas, err := c.selectReplicas(j, sources, excludedHosts)
-	if err != nil {
-		return nil, err
-	}
-	plan := &gangpb.CheckpointPlan{RankReplicas: replicas[:len(replicas)-1], Addresses: c.collectAddresses(sources, replicas)}
-	for rank, replica := range plan.RankReplicas {
-		if slices.Contains(excludedHosts, replica) {
-			plan.RankReplicas[rank] = ""
-		}
-	}
-	return plan, nil
 }
 
 // reserveCut reserves the time of the job's next cut, which writes one image for each entry of

@@ -44,30 +44,3 @@ func TestMoveAvoidsAHostThatHadAStraggler(t *testing.T) {
 		t.Errorf("destination is still %s, which had a straggler", first)
 	}
 }
-
-func TestReplacementOfAReplicaHasTheRequestedSpace(t *testing.T) {
-	const freeBytes = 10 << 30
-	h := newHarness(t, 4)
-	job := h.run(newSpec(1))
-	getReplica := func(request *gangpb.PlanCheckpointRequest) string {
-		request.Job = getFence(job)
-		plan, err := h.core.PlanCheckpoint(job.GetCoordinator(), request)
-		h.check(err)
-		return plan.GetRankReplicas()[0]
-	}
-	planned, roomy := getReplica(&gangpb.PlanCheckpointRequest{}), ""
-	for name, agent := range h.agents {
-		if agent.load = (&gangpb.HostLoad{StoreFreeBytes: freeBytes / 2}); roomy == "" && name != planned && name != job.GetRanks()[0].GetHost() {
-			roomy, agent.load.StoreFreeBytes = name, freeBytes
-		}
-	}
-	h.advance(time.Second)
-	for requestedBytes, expected := range map[uint64]string{freeBytes: roomy, freeBytes + 1: ""} {
-		if actual := getReplica(&gangpb.PlanCheckpointRequest{AvoidHosts: []string{planned}, ReplacementFreeBytes: requestedBytes}); actual != expected {
-			t.Errorf("the replacement for %d bytes is %q, expected %q", requestedBytes, actual, expected)
-		}
-	}
-	if actual := getReplica(&gangpb.PlanCheckpointRequest{}); actual != planned {
-		t.Errorf("the next plan has the replica %s, expected %s as before", actual, planned)
-	}
-}

@@ -32,6 +32,15 @@ func (s streamLeases) expire(now time.Time) (hasExpired bool) {
 	return len(s) < leaseCount
 }
 
+// recordGarbageIfRefused follows the write of a batch from another store.
+func (l *lineage) recordGarbageIfRefused(first address) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if first.segmentID == l.refusedRoot.segmentID && first.page <= l.refusedRoot.page {
+		l.recordGarbageLocked()
+	}
+}
+
 func (s *Store) wakeCollector() {
 	select {
 	case s.collectionWakeup <- struct{}{}:

@@ -31,7 +31,7 @@ type crashRecorder struct {
 func recordCrashes(disk *vfstest.FS, seed uint64) *crashRecorder {
 	recorder, random := &crashRecorder{}, newRandom(seed)
 	disk.SetHook(func(operation vfstest.Operation, path string) error {
-		if operation == vfstest.Open || operation == vfstest.Read {
+		if operation == vfstest.Open || operation == vfstest.OpenForReading || operation == vfstest.Read {
 			return nil
 		}
 		recorder.mu.Lock()

@@ -161,7 +161,7 @@ func readRecord(fileSystem vfs.FS, path, magic string) ([]byte, error) {
 	if info.Size > maxRecordSize {
 		return nil, fmt.Errorf("read %s: size %d exceeds the limit of %d bytes: %w", path, info.Size, maxRecordSize, errDamagedRecord)
 	}
-	file, err := fileSystem.Open(path)
+	file, err := fileSystem.OpenForReading(path)
 	if err != nil {
 		return nil, err
 	}

@@ -72,6 +72,8 @@ type lineage struct {
 	// writerStartPages and streams protect, by segment ID, new pages that no root reaches yet.
 	writerStartPages map[uint64]uint64
 	streams          streamLeases
+	// refusedRoot is that of the latest image that a full disk could not pin. Its batches that are still in flight get no lease.
+	refusedRoot address
 	// downloads maps the addresses being read from a source to a channel that closes afterwards.
 	downloads  map[address]chan struct{}
 	fetchCount int

@@ -2,13 +2,16 @@ package store
 
 import (
 	"testing"
+	"time"
 )
 
+// checkImageCount waits, because a store closes a replicated image only after its response.
 func (h *testHost) checkImageCount(t *testing.T, expectedCount uint64) {
 	t.Helper()
-	h.collect()
-	if usedBytes, _ := h.GetUsage(); usedBytes/mebibyte != expectedCount {
-		t.Fatalf("the store uses %d bytes, expected %d images of 1 MiB", usedBytes, expectedCount)
+	for deadline := time.Now().Add(30 * time.Second); h.getUsedBytes()/mebibyte != expectedCount; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the store uses %d bytes, expected %d images of 1 MiB", h.getUsedBytes(), expectedCount)
+		}
 	}
 }
 

@@ -122,6 +122,7 @@ func (s *Store) servePin(c *connection, request *storepb.Request) error {
 	if err != nil && s.wasDiskFullRecently() {
 		// The sender turns to another store, and this disk needs the space of what it has streamed.
 		image.lineage.mu.Lock()
+		image.lineage.refusedRoot = image.root.top.address
 		image.lineage.streams.end(image.root.top.address)
 		image.lineage.mu.Unlock()
 	}

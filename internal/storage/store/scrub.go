@@ -52,7 +52,7 @@ func (l *lineage) advanceScrub(dataPageCount uint64) (firstIndex, endIndex uint6
 // dropCache makes the next reads see the disk. The page cache can hide its damage until the next boot.
 func (l *lineage) dropCache() {
 	for _, segmentID := range l.listSegmentIDs() {
-		if file, err := l.store.fs.Open(l.getSegmentPath(segmentID)); err == nil {
+		if file, err := l.store.fs.OpenForReading(l.getSegmentPath(segmentID)); err == nil {
 			_ = file.DropCache() // The reads report a file that is missing or broken.
 			file.Close()
 		}

@@ -80,7 +80,7 @@ func (l *lineage) readSegments(blocks []block, data []byte) (missing []int, err 
 func (l *lineage) readRun(files segmentFiles, run pageRun, data []byte) (pageCount int, err error) {
 	file, length := files[run.segmentID], 0
 	if file == nil {
-		file, err = l.store.fs.Open(l.getSegmentPath(run.segmentID))
+		file, err = l.store.fs.OpenForReading(l.getSegmentPath(run.segmentID))
 	}
 	if err == nil {
 		files[run.segmentID] = file

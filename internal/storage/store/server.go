@@ -149,8 +149,10 @@ func (s *Store) servePut(request *storepb.Request, buffer *batchBuffer, data []b
 	if put.StreamStartPage != nil {
 		l.mu.Lock()
 		l.streams.renew(address{runs[0].segmentID, put.GetStreamStartPage()}, time.Now())
+		l.streams.end(l.refusedRoot)
 		l.mu.Unlock()
 	}
+	defer l.recordGarbageIfRefused(runs[0].address)
 	return l.writeSegments(runs, data, put.StreamStartPage != nil && decodeClass(request) == pacing.Save)
 }
 

@@ -13,15 +13,18 @@ import (
 type OS struct{}
 
 // Open implements FS.
-func (OS) Open(path string) (File, error) { return openFile(path, 0) }
+func (OS) Open(path string) (File, error) { return openFile(path, unix.O_RDWR) }
+
+// OpenForReading implements FS.
+func (OS) OpenForReading(path string) (File, error) { return openFile(path, unix.O_RDONLY) }
 
 // Create implements FS.
-func (OS) Create(path string) (File, error) { return openFile(path, unix.O_CREAT) }
+func (OS) Create(path string) (File, error) { return openFile(path, unix.O_RDWR|unix.O_CREAT) }
 
 // openFile bypasses os.OpenFile, whose attempt to register with the poller costs five more system calls.
 func openFile(path string, flags int) (File, error) {
 	for {
-		descriptor, err := unix.Open(path, flags|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+		descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
 		if err == nil {
 			return osFile{os.NewFile(uintptr(descriptor), path), descriptor}, nil
 		}

@@ -8,6 +8,8 @@ import "io"
 type FS interface {
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// OpenForReading opens an existing file, also on a file system that has become read-only.
+	OpenForReading(path string) (File, error)
 	// Create opens a file for reading and writing, and creates it if it does not exist.
 	Create(path string) (File, error)
 	// MakeDirectory creates a directory whose parent exists. An existing directory is not an error.

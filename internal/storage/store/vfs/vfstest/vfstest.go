@@ -22,16 +22,17 @@ type Operation string
 
 // The operations that hooks see.
 const (
-	Open          Operation = "open"
-	Create        Operation = "create"
-	MakeDirectory Operation = "make directory"
-	SyncDirectory Operation = "sync directory"
-	Rename        Operation = "rename"
-	Remove        Operation = "remove"
-	Read          Operation = "read"
-	Write         Operation = "write"
-	Sync          Operation = "sync"
-	PunchHole     Operation = "punch hole"
+	Open           Operation = "open"
+	OpenForReading Operation = "open for reading"
+	Create         Operation = "create"
+	MakeDirectory  Operation = "make directory"
+	SyncDirectory  Operation = "sync directory"
+	Rename         Operation = "rename"
+	Remove         Operation = "remove"
+	Read           Operation = "read"
+	Write          Operation = "write"
+	Sync           Operation = "sync"
+	PunchHole      Operation = "punch hole"
 )
 
 // contents is one version of a file or directory. Blocks are immutable, so versions share them.
@@ -188,8 +189,13 @@ func (f *FS) find(path string) *inode {
 }
 
 // Open implements vfs.FS.
-func (f *FS) Open(path string) (opened vfs.File, err error) {
-	err = f.runOn(Open, path, path, func(n *inode) error {
+func (f *FS) Open(path string) (vfs.File, error) { return f.open(Open, path) }
+
+// OpenForReading implements vfs.FS.
+func (f *FS) OpenForReading(path string) (vfs.File, error) { return f.open(OpenForReading, path) }
+
+func (f *FS) open(operation Operation, path string) (opened vfs.File, err error) {
+	err = f.runOn(operation, path, path, func(n *inode) error {
 		f.statistics.OpenFileCount++
 		opened = &file{f, n, path}
 		return nil
