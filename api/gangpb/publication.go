@@ -2,7 +2,7 @@ package gangpb
 
 import "time"
 
-// MaxPublicationBlockTime is how long published files wait for an earlier one that the job has opened again and is overwriting.
+// MaxPublicationBlockTime is the unpaused time for which published files wait for an earlier one that the job has opened again and is overwriting.
 // A job may keep it open until its end, so it is then published as it is.
 const MaxPublicationBlockTime = 30 * time.Second
 
@@ -25,6 +25,6 @@ func (x *Job) IsPublishedByClient() bool {
 
 // PublishesOpenFiles reports whether files of the job's checkpoint have waited long enough for one that is being overwritten.
 func (x *Job) PublishesOpenFiles() bool {
-	since := x.GetPublication().GetBlockedTime()
-	return since != nil && x.GetCheckpoint().GetCutTime().AsTime().Sub(since.AsTime()) >= MaxPublicationBlockTime
+	since := x.GetPublication().GetBlockedUnpausedTime()
+	return since != nil && x.GetCheckpoint().GetTimeAccount().GetUnpausedTime()-since.AsDuration() >= MaxPublicationBlockTime
 }

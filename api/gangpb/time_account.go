@@ -1,5 +1,10 @@
 package gangpb
 
+import (
+	"cmp"
+	"time"
+)
+
 // Loss is the time that a job lost to one cause.
 type Loss struct {
 	// Cause is checkpoint, migration, straggler, directory, hold, outage, stall, unexplained, rollback or recovery.
@@ -16,6 +21,7 @@ func (x *TimeAccount) Add(other *TimeAccount) *TimeAccount {
 		StragglerSeconds:   x.GetStragglerSeconds() + other.GetStragglerSeconds(),
 		DirectorySeconds:   x.GetDirectorySeconds() + other.GetDirectorySeconds(),
 		ProgressSeconds:    x.GetProgressSeconds() + other.GetProgressSeconds(),
+		UnpausedSeconds:    x.GetUnpausedSeconds() + other.GetUnpausedSeconds(),
 		HoldSeconds:        x.GetHoldSeconds() + other.GetHoldSeconds(),
 		OutageSeconds:      x.GetOutageSeconds() + other.GetOutageSeconds(),
 		StallSeconds:       x.GetStallSeconds() + other.GetStallSeconds(),
@@ -23,6 +29,11 @@ func (x *TimeAccount) Add(other *TimeAccount) *TimeAccount {
 		RollbackSeconds:    x.GetRollbackSeconds() + other.GetRollbackSeconds(),
 		RecoverySeconds:    x.GetRecoverySeconds() + other.GetRecoverySeconds(),
 	}
+}
+
+// GetUnpausedTime returns the job's clock. The checkpoints of earlier releases have only progress_seconds.
+func (x *TimeAccount) GetUnpausedTime() time.Duration {
+	return time.Duration(cmp.Or(x.GetUnpausedSeconds(), x.GetProgressSeconds()) * float64(time.Second)).Round(time.Millisecond)
 }
 
 // ListLosses returns every cause, in a fixed order.

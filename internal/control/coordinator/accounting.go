@@ -49,24 +49,6 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 	c.ledger.Add(interval)
 }
 
-// countUnpausedTick counts ticks and not time, so that a pause of this host adds nothing.
-func (c *Coordinator) countUnpausedTick() {
-	if !c.isRunning() || c.isInOutage() || c.isHeld() || c.getPause() != noPause {
-		return
-	}
-	// An outage begins before it is detected.
-	earliestReport := c.detector.uptime - c.detector.getTimeouts().Suspicion
-	for _, state := range c.hosts {
-		if state.reportUptime < earliestReport {
-			return
-		}
-	}
-	c.unpausedTime += TickInterval
-}
-
-// GetUnpausedTime returns how long the ranks of this incarnation could run, without outages, holds and the pauses of cuts and moves.
-func (c *Coordinator) GetUnpausedTime() time.Duration { return c.unpausedTime }
-
 // recordSamples skips ranks that host no longer runs, which the source of a migration may report.
 func (c *Coordinator) recordSamples(host string, samples []*stragglerpb.RankSample) {
 	isStopped := c.isHeld() || c.isInOutage() || c.getPause() != noPause

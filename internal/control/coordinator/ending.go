@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// abnormalExitGracePeriod lets the other ranks print their own errors after one has failed.
+	// abnormalExitGracePeriod lets the other ranks print their own errors after one has failed. It is wall time that
+	// begins again after an outage, because no cut ends a hold of a job that is failing.
 	abnormalExitGracePeriod = time.Second
-	// terminationGracePeriod separates SIGTERM from SIGKILL after a stop request, as in Slurm.
+	// terminationGracePeriod separates SIGTERM from SIGKILL after a stop request, as in Slurm. It is unpaused time.
 	terminationGracePeriod = 30 * time.Second
 )
 
@@ -55,13 +56,13 @@ type ending struct {
 	// hasStopCut is set once the cut before the stop has committed, in this incarnation or an earlier one.
 	hasStopCut bool
 	exits      map[uint32]*workerpb.RankExit
-	// abnormalExitTime is when the first abnormal exit was reported.
+	// abnormalExitTime is when the first abnormal exit was reported, or when a later outage ended.
 	abnormalExitTime time.Time
 	// result is set from endDecided on.
 	result      *gangpb.JobResult
 	gracePeriod time.Duration
-	// graceEndTime is set once the grace period has begun.
-	graceEndTime time.Time
+	// graceEndTime is an unpaused time. It is 0 until the grace period has begun.
+	graceEndTime time.Duration
 	// taskFailureCount is that of the answers to Stop.
 	taskFailureCount uint64
 	// outputHosts have parts of the job directory. They are known from endStopped on.

@@ -20,6 +20,7 @@ type failureDetector struct {
 	overload liveness.Overload
 	// configuredTimeout is the managers' failure timeout, and hostTimeout what the leader has made of it.
 	configuredTimeout, hostTimeout time.Duration
+	ticks                          unpausedTicks
 }
 
 func (d *failureDetector) getTimeouts() liveness.Timeouts {

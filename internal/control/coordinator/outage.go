@@ -90,6 +90,9 @@ func (c *Coordinator) endOutage() {
 		}
 	}
 	c.schedule.abortCount, c.schedule.heldAbortCount = 0, 0
+	if !c.ending.abnormalExitTime.IsZero() {
+		c.ending.abnormalExitTime = c.now
+	}
 	c.emit(&gangpb.Event{
 		Type:    gangpb.EventOutageEnded,
 		Message: fmt.Sprintf("the ranks continue after an outage of %v", duration.Round(100*time.Millisecond)),

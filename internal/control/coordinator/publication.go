@@ -57,9 +57,9 @@ func (c *Coordinator) isEarlyCutDue() bool {
 	if c.savedOperation == 0 {
 		period = max(period, earlyCutCostRatio*c.job.Checkpoint.GetPause().AsDuration())
 	}
-	dueTime := getLatest(c.schedule.savedTime, c.schedule.startTime).Add(period)
-	if p.demand == workerpb.PublicationDemand_PUBLICATION_DEMAND_NONE && !p.isOutputHeld {
-		dueTime = getLatest(dueTime, published.GetBlockedTime().AsTime().Add(gangpb.MaxPublicationBlockTime))
+	isOnlyBlocked := p.demand == workerpb.PublicationDemand_PUBLICATION_DEMAND_NONE && !p.isOutputHeld
+	if isOnlyBlocked && c.GetUnpausedTime()-published.GetBlockedUnpausedTime().AsDuration() < gangpb.MaxPublicationBlockTime {
+		return false
 	}
-	return !c.now.Before(dueTime)
+	return !c.now.Before(getLatest(c.schedule.savedTime, c.schedule.startTime).Add(period))
 }

@@ -27,9 +27,9 @@ func (c *Coordinator) advanceStop() {
 	e, s := &c.ending, &stop{}
 	gracePeriod := e.gracePeriod
 	if gracePeriod > 0 {
-		e.graceEndTime = cmp.Or(e.graceEndTime, c.now.Add(gracePeriod))
+		e.graceEndTime = cmp.Or(e.graceEndTime, c.GetUnpausedTime()+gracePeriod)
 		// Even the shortest period sends SIGTERM, and spares the streams their check.
-		gracePeriod = max(e.graceEndTime.Sub(c.now), time.Nanosecond)
+		gracePeriod = max(e.graceEndTime-c.GetUnpausedTime(), time.Nanosecond)
 	}
 	c.beginOperation(s)
 	step := &workerpb.Stop{GracePeriod: durationpb.New(gracePeriod)}
@@ -37,7 +37,7 @@ func (c *Coordinator) advanceStop() {
 }
 
 func (c *Coordinator) isInGracePeriod() bool {
-	return c.ending.phase == endDecided && c.ending.gracePeriod > 0 && c.now.Before(c.ending.graceEndTime)
+	return c.ending.phase == endDecided && c.ending.gracePeriod > 0 && c.GetUnpausedTime() < c.ending.graceEndTime
 }
 
 func (c *Coordinator) isMessageWaitingInGracePeriod() bool {
@@ -69,7 +69,7 @@ func (s *stop) completeStep(c *Coordinator, answers results) {
 			e.outputHosts = append(e.outputHosts, host)
 		}
 	}
-	if e.graceEndTime.IsZero() && !e.stopRequest.GetIsForced() && slices.ContainsFunc(answers, (*workerpb.Result).GetHasUnsentBytes) {
+	if e.graceEndTime == 0 && !e.stopRequest.GetIsForced() && slices.ContainsFunc(answers, (*workerpb.Result).GetHasUnsentBytes) {
 		// The last message of a rank that has failed gets a grace period too.
 		e.gracePeriod = terminationGracePeriod
 		c.endOperation(s, nil)

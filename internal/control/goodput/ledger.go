@@ -91,7 +91,9 @@ type Ledger struct {
 
 // NewLedger returns a ledger that continues account, which may be nil.
 func NewLedger(rankCount int, account *gangpb.TimeAccount) *Ledger {
-	return &Ledger{closed: account.Add(nil), ranks: make([]rankState, rankCount), guestPIDs: make([]uint64, rankCount)}
+	closed := account.Add(nil)
+	closed.UnpausedSeconds = account.GetUnpausedTime().Seconds()
+	return &Ledger{closed: closed, ranks: make([]rankState, rankCount), guestPIDs: make([]uint64, rankCount)}
 }
 
 // Observe records a sample, whose rank must be below the rank count. It keeps the message.
@@ -148,6 +150,16 @@ func (l *Ledger) surveyRanks() {
 
 // AddHold records time in which the ranks waited for an overdue checkpoint.
 func (l *Ledger) AddHold(duration time.Duration) { l.closed.HoldSeconds += duration.Seconds() }
+
+// AddUnpausedTime advances the job's clock.
+func (l *Ledger) AddUnpausedTime(duration time.Duration) {
+	l.closed.UnpausedSeconds += duration.Seconds()
+}
+
+// GetUnpausedTime returns the job's clock.
+func (l *Ledger) GetUnpausedTime() time.Duration {
+	return time.Duration(l.closed.UnpausedSeconds * float64(time.Second)).Round(time.Millisecond)
+}
 
 // Add records the next interval of the job's time.
 func (l *Ledger) Add(interval Interval) {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// stopTimeout is the time that a coordinator has to begin acting on a stop request. Once it has,
+	// stopTimeout is the wall time, without outages, that a coordinator has to begin acting on a stop request. Once it has,
 	// the leader sets no timeout, because saving takes as long as the data requires.
 	stopTimeout = 30 * time.Second
 	// batchStopTimeout is the time that a host has to end a batch job, its grace period included.

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -26,8 +25,7 @@ type job struct {
 	// saved is the record as of the last saveJob. It is shared and never modified.
 	saved   *statepb.JobRecord
 	savedAt time.Duration
-	// unconfirmedRunTime passed between the last save and this term. It counts if the coordinator has survived it.
-	unconfirmedRunTime time.Duration
+	runTime runTimeReading
 
 	progress   *gangpb.JobProgress
 	progressAt time.Duration
@@ -141,33 +139,6 @@ func listRankHosts(record *gangpb.Job) []string {
 	return hosts
 }
 
-// getRunTime returns how long the job has been running, over all incarnations. The time after a stop
-// request does not count.
-func (c *Core) getRunTime(j *job) time.Duration {
-	runTime := j.record.GetRunTime().AsDuration()
-	if saved := j.saved.GetJob(); saved.GetState() == stateRunning && saved.GetStopRequest() == nil {
-		runTime += c.uptime - j.savedAt
-	}
-	return runTime
-}
-
-// excludeHeldTime keeps the time between two reports of a hold or an outage out of the job's running time.
-func (c *Core) excludeHeldTime(j *job, progress *gangpb.JobProgress) {
-	if j.progress.GetHeld() && progress.GetHeld() || j.progress.GetOutage() != nil && progress.GetOutage() != nil {
-		j.savedAt = min(j.savedAt+c.uptime-j.progressAt, c.uptime)
-	}
-	j.progressAt = c.uptime
-}
-
-// getRemainingTime returns the time until the job reaches its time limit, if it has one.
-func (c *Core) getRemainingTime(j *job) (remaining time.Duration, isLimited bool) {
-	limit := j.GetSpec().GetTimeLimit()
-	if limit == nil {
-		return 0, false
-	}
-	return max(limit.AsDuration()-c.getRunTime(j), 0), true
-}
-
 func (c *Core) addJob(record *statepb.JobRecord) *job {
 	added := &job{Job: record.GetJob(), record: record, stepHistory: record.GetStepHistory(), waitingSince: c.uptime, usageTime: c.now}
 	index, _ := slices.BinarySearchFunc(c.jobs, record.GetSequence()+1, func(j *job, sequence uint64) int { return cmp.Compare(j.record.GetSequence(), sequence) })
@@ -177,7 +148,7 @@ func (c *Core) addJob(record *statepb.JobRecord) *job {
 	return added
 }
 
-// loadJob adds a stored job. The bound on the time since it was stored keeps a wrong clock from ending it.
+// loadJob adds a stored job.
 func (c *Core) loadJob(record *statepb.JobRecord) {
 	record.Version = getRecordVersion(record)
 	j := c.addJob(record)
@@ -186,15 +157,13 @@ func (c *Core) loadJob(record *statepb.JobRecord) {
 	if record.GetUsage() != nil {
 		j.usageTime = c.now.Add(-min(max(c.now.Sub(record.GetSaveTime().AsTime()), 0), maxUnsavedUsageTime))
 	}
-	if record.GetSaveTime() != nil && j.GetState() == stateRunning {
-		j.unconfirmedRunTime = min(max(c.now.Sub(record.GetSaveTime().AsTime()), 0), 2*runTimeSaveInterval)
-	}
+	j.runTime = runTimeReading{value: record.GetRunTime().AsDuration(), readAt: c.uptime}
 }
 
 // saveJob stores the working copy, with events about the job in the same transaction.
 func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
-	j.record.RunTime, j.record.StepHistory = durationpb.New(c.getRunTime(j)), j.stepHistory
-	j.record.SaveTime = timestamppb.New(c.now)
+	c.storeRunTime(j)
+	j.record.SaveTime, j.record.StepHistory = timestamppb.New(c.now), j.stepHistory
 	c.accountStateChange(j)
 	c.chargeUsage(j)
 	j.publishCause(events)

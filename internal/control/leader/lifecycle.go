@@ -44,6 +44,7 @@ func (c *Core) startJob(j *job, hosts []string) {
 	}
 	c.changeJobState(j, triggerPlace)
 	j.Incarnation++
+	j.rewindRunTime()
 	if j.isBatch() {
 		j.Spec.CheckpointInterval = durationpb.New(MaxDuration) // It takes no periodic checkpoints, and is never held.
 	}
@@ -92,7 +93,7 @@ func (c *Core) releaseJob(j *job, trigger jobTrigger, reason string) {
 	j.evacuation, j.throttledAt = evacuation{}, nil
 	c.cancelCall(&j.suspendCall)
 	c.tasks.resetTask(&j.task)
-	j.isSuspendRequested, j.unconfirmedRunTime = false, 0
+	j.isSuspendRequested = false
 }
 
 // interruptJob ends the placed incarnation after a failure.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
@@ -93,6 +94,7 @@ func (d *deliverer) confirmClientPublication(j *job, checkpointID uint64, writte
 	isNew := checkpointID > j.GetPublication().GetCheckpointId() && checkpointID <= j.GetCheckpoint().GetId()
 	if isNew && j.IsPublishedByClient() && !j.GetState().IsFinal() && proto.Equal(j.GetRequeueTime(), written.GetRequeueTime()) {
 		checkpoint := &gangpb.Checkpoint{Id: checkpointID, CutTime: written.GetCutTime(), CommitTime: j.GetCheckpoint().GetCommitTime()}
+		checkpoint.TimeAccount = j.GetCheckpoint().GetTimeAccount() // That of a later checkpoint only lengthens a wait.
 		d.recordPublication(j, "", checkpoint, &gangpb.DeliverOutputResponse{
 			FileCount: written.GetFileCount(), SizeBytes: written.GetSizeBytes(), Warnings: written.GetWarnings(), IsPartial: len(written.GetWarnings()) > 0,
 			PublishedSequence: written.GetPublishedSequence(), BlockingPath: written.GetBlockingPath(), UnwrittenPaths: written.GetUnwrittenPaths(),
@@ -117,8 +119,9 @@ func (d *deliverer) recordPublication(j *job, hostName string, checkpoint *gangp
 	}
 	if blockingPath := written.GetBlockingPath(); blockingPath != "" {
 		j.Publication.Reason = truncateText(fmt.Sprintf("later files wait for %q, which the job has opened for writing again", blockingPath), maxReasonLength)
-		if j.Publication.BlockedTime = previous.GetBlockedTime(); j.Publication.BlockedTime == nil || written.GetPublishedSequence() > previous.GetSequence() {
-			j.Publication.BlockedTime = checkpoint.GetCutTime()
+		j.Publication.BlockedTime, j.Publication.BlockedUnpausedTime = previous.GetBlockedTime(), previous.GetBlockedUnpausedTime()
+		if previous.GetBlockedUnpausedTime() == nil || written.GetPublishedSequence() > previous.GetSequence() {
+			j.Publication.BlockedTime, j.Publication.BlockedUnpausedTime = checkpoint.GetCutTime(), durationpb.New(checkpoint.GetTimeAccount().GetUnpausedTime())
 		}
 	}
 	if written.GetFileCount() == 0 && len(written.GetWarnings()) == 0 {

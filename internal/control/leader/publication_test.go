@@ -89,9 +89,11 @@ func TestOpenFileIsPublishedOnlyFromALateCut(t *testing.T) {
 	for index, expected := range []bool{false, false, true} {
 		request, err := h.buildCommit(h.getJob(job.GetId()))
 		h.check(err)
+		// The job is paused for half of the time.
 		request.Checkpoint.CutTime = timestamppb.New(h.now)
+		request.Checkpoint.TimeAccount = &gangpb.TimeAccount{UnpausedSeconds: float64(index) * gangpb.MaxPublicationBlockTime.Seconds() * 2 / 3}
 		h.check(h.core.CommitCheckpoint(job.GetCoordinator(), request))
-		h.advance(gangpb.MaxPublicationBlockTime * 2 / 3)
+		h.advance(gangpb.MaxPublicationBlockTime * 4 / 3)
 		call, delivery := h.expectDelivery(uint64(index+1), uint64(min(index, 1)))
 		if delivery.GetPublishesOpenFiles() != expected {
 			t.Errorf("checkpoint %d has publishes_open_files %t", index+1, !expected)

@@ -113,10 +113,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	}
 	for id, j := range h.jobs {
 		if j.GetCoordinator() == name {
-			if !report.GetProgress()[id].GetHeld() {
-				j.savedAt -= j.unconfirmedRunTime
-			}
-			j.unconfirmedRunTime = 0
+			c.recordRunTime(j, report.GetProgress()[id])
 		}
 	}
 	for id, progress := range report.GetProgress() {
@@ -124,7 +121,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 			if j.wait.awaitsReport || (progress.GetOutage() == nil) != (j.progress.GetOutage() == nil) {
 				c.requestReconcile()
 			}
-			c.excludeHeldTime(j, progress)
+			j.progressAt = c.uptime
 			c.recordProgressSizes(j, progress)
 			j.progress, j.stepHistory = progress, addStepSample(j.stepHistory, c.now, progress)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -119,10 +120,12 @@ func (c *Core) sendWarnings() {
 		remaining, isLimited := c.getRemainingTime(j)
 		leadTime := warning.GetLeadTime().AsDuration()
 		isDue := isLimited && c.hasReached(c.uptime+remaining-leadTime)
-		if isDue == j.record.GetIsWarned() {
+		// The running time can fall, as in a rollback, whose replay repeats the signal.
+		isWarned := j.record.GetIsWarned() && proto.Equal(j.record.GetWarnedTimeLimit(), j.GetSpec().GetTimeLimit())
+		if isWarned || isDue == j.record.GetIsWarned() {
 			continue
 		}
-		if j.record.IsWarned = isDue; !isDue {
+		if j.record.IsWarned, j.record.WarnedTimeLimit = isDue, j.GetSpec().GetTimeLimit(); !isDue {
 			c.saveJob(j)
 			continue
 		}

@@ -168,7 +168,7 @@ func (c *Core) requeueJob(j *job) {
 		j.revertToPreFailureCheckpoint()
 	}
 	if j.startsOver() {
-		j.Signals, j.record.RunTime = nil, nil
+		j.Signals, j.record.RunTime, j.record.IsWarned = nil, nil, false
 	}
 	j.Ranks, j.Coordinator = nil, ""
 	c.changeJobState(j, triggerRequeue)

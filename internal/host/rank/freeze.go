@@ -28,6 +28,8 @@ func (r *Rank) Freeze(ctx context.Context) error {
 	r.endpoint.EndFreeze()
 	r.reportFreeze(false)
 	if errors.Is(err, vm.ErrExited) {
+		r.clock.isAwaitingExit.Store(true)
+		defer r.clock.isAwaitingExit.Store(false)
 		return r.waitUntilExited(ctx)
 	}
 	if r.group.hold.isDue() { // A hold that fails restarts the job, which would only lead to the same state.

@@ -63,6 +63,7 @@ type group struct {
 	pmi     *pmi.Server
 	files   *fsclient.Client
 	hold    holdState
+	clock   clockRelay
 	// batch is set once the rank of a batch job has been added.
 	batch atomic.Pointer[zone.BatchGroup]
 }
@@ -94,6 +95,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 		Logger: g.logger, OnFailure: g.reportBroken, OnSlowVolume: config.OnSlowVolume,
 		Base: guestenv.NewBaseReader(job, h.HiddenPaths), MountPoints: guestenv.ListMountPoints(job.Spec),
 	})
+	g.clock.start(g.shared)
 	return g, nil
 }
 
@@ -131,6 +133,7 @@ func (g *group) Close() {
 	g.pmi.Close()
 	g.network.Close()
 	g.hold.close()
+	g.clock.stop()
 }
 
 // classifyError marks the errors after which the job must fail or restart.

@@ -11,7 +11,7 @@ import (
 )
 
 // memberFailureDelay lets the other ranks of a VM print their own errors and exit after one has failed.
-// It is below the coordinator's grace period, which must see the first failure of the job.
+// It is below the coordinator's grace period, which must see the first failure of the job. It only delays a report, so it is wall time.
 const memberFailureDelay = 500 * time.Millisecond
 
 // recordMemberExit keeps the first status of a rank in a shared VM.

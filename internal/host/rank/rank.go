@@ -63,6 +63,7 @@ type Rank struct {
 	unchangedBytes atomic.Uint64
 	// hasClosedStreams is set once no process of the VM has a standard output or error open.
 	hasClosedStreams atomic.Bool
+	clock            vmClock
 
 	// These fields are used only by the methods that the caller serializes.
 	endpoint    *vnet.Endpoint
@@ -100,6 +101,7 @@ func (g *group) AddRank(ctx context.Context, index int, isRestored bool) (worker
 		r.Close()
 		return nil, err
 	}
+	g.clock.addRank(r)
 	return r, nil
 }
 
@@ -158,7 +160,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 		return stepfailure.NewForHost(workerpb.Fatal, host.Name, err)
 	}
 	config.OwnDirectory, config.ViewKey = r.directory, fmt.Sprint(job.Id, ".", job.Incarnation)
-	config.OrphanTimeout, config.IsRestored = orphanTimeout, isRestored
+	config.OrphanTimeout, config.RunClockPath, config.IsRestored = orphanTimeout, r.getRunClockPath(), isRestored
 	// Programs name files in the shared job directory after their PIDs, so each VM starts at another.
 	config.MainPID = sandbox.MainPID + r.index*((portablePIDLimit-sandbox.MainPID)/len(job.Ranks))
 	config.Hostname, config.Address = vnet.GetRankHostname(r.members[0].rank), vnet.GetRankAddress(r.index)
@@ -295,6 +297,7 @@ func (r *Rank) Disconnect() {
 
 // Close implements worker.Rank.
 func (r *Rank) Close() {
+	r.group.clock.removeRank(r)
 	r.Disconnect()
 	r.EndCapture()
 	if r.endpoint != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/retry"
@@ -64,6 +65,20 @@ func (c *sharedClient) readStdin(ctx context.Context, offset uint64, onNoClient 
 		return err
 	})
 	return data, err
+}
+
+// watchUnpausedTime passes each reading of the coordinator's clock to handle, until ctx ends.
+func (c *sharedClient) watchUnpausedTime(ctx context.Context, handle func(time.Duration)) {
+	_ = c.call(ctx, func(client workerpb.SharedClient) error {
+		stream, err := client.WatchUnpausedTime(ctx, c.job)
+		for err == nil {
+			var reading *durationpb.Duration
+			if reading, err = stream.Recv(); err == nil {
+				handle(reading.AsDuration())
+			}
+		}
+		return err
+	})
 }
 
 func (c *sharedClient) dialDirectory(ctx context.Context) (net.Conn, error) {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// stdinClientTimeout is how long rank 0 may wait for standard input that no client supplies.
+	// stdinClientTimeout is the unpaused time for which rank 0 may wait for standard input that no client supplies.
 	stdinClientTimeout = time.Minute
 	// maxIdleTicks is the CPU time that a waiting rank may use between two checks, as in a checkpoint.
 	maxIdleTicks = 5
@@ -28,7 +28,8 @@ func (r *Rank) newStdinWaitCheck(pipeInode uint64) func() {
 	var wait stdinWait
 	return func() {
 		isBlocked, cpuTicks := inspectStdinReaders(r.findProgramPID(), pipeInode)
-		if wait.addSample(time.Now(), isBlocked, cpuTicks) >= stdinClientTimeout {
+		now, _ := r.ReadRunClock()
+		if wait.addSample(now.Unpaused, isBlocked, cpuTicks) >= stdinClientTimeout {
 			r.group.config.OnFailure(stepfailure.New(workerpb.Fatal, fmt.Errorf(
 				"rank 0 has waited %v for standard input, but the `gang run` that supplied it is gone; redirect standard input from a file", stdinClientTimeout)))
 		}
@@ -37,17 +38,19 @@ func (r *Rank) newStdinWaitCheck(pipeInode uint64) func() {
 
 // stdinWait measures an uninterrupted wait from periodic samples.
 type stdinWait struct {
-	startTime, lastTime time.Time
-	lastCPUTicks        int64
+	// The times are unpaused times. lastTime is nil before the first sample.
+	startTime    time.Duration
+	lastTime     *time.Duration
+	lastCPUTicks int64
 }
 
 // addSample returns the duration of the wait. A gap between samples means that a client was attached.
-func (w *stdinWait) addSample(now time.Time, isBlocked bool, cpuTicks int64) time.Duration {
-	if !isBlocked || cpuTicks > w.lastCPUTicks+maxIdleTicks || now.Sub(w.lastTime) > 2*worker.StdinCheckInterval {
+func (w *stdinWait) addSample(now time.Duration, isBlocked bool, cpuTicks int64) time.Duration {
+	if !isBlocked || cpuTicks > w.lastCPUTicks+maxIdleTicks || w.lastTime == nil || now-*w.lastTime > 2*worker.StdinCheckInterval {
 		w.startTime = now
 	}
-	w.lastTime, w.lastCPUTicks = now, cpuTicks
-	return now.Sub(w.startTime)
+	w.lastTime, w.lastCPUTicks = &now, cpuTicks
+	return now - w.startTime
 }
 
 // inspectStdinReaders reports whether process pid or a descendant reads or polls the pipe pipeInode without a timeout, while the main

@@ -45,7 +45,7 @@ func TestOnlyATreeThatCannotProceedWaitsForStdin(t *testing.T) {
 func TestStdinWaitStartsAgainAfterWorkOrAClient(t *testing.T) {
 	const interval = worker.StdinCheckInterval
 	var wait stdinWait
-	now := time.Now()
+	var now time.Duration
 	for index, sample := range []struct {
 		elapsed   time.Duration
 		isBlocked bool
@@ -54,13 +54,14 @@ func TestStdinWaitStartsAgainAfterWorkOrAClient(t *testing.T) {
 	}{
 		{0, true, 0, 0},
 		{interval, true, 1, interval},
+		{0, true, 1, interval},
 		{interval, true, 2, 2 * interval},
 		{interval, true, 100, 0},
 		{interval, true, 100, interval},
 		{3 * interval, true, 100, 0},
 		{interval, false, 0, 0},
 	} {
-		now = now.Add(sample.elapsed)
+		now += sample.elapsed
 		if actual := wait.addSample(now, sample.isBlocked, sample.cpuTicks); actual != sample.expected {
 			t.Errorf("sample %d gives a wait of %v, expected %v", index, actual, sample.expected)
 		}

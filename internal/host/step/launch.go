@@ -182,9 +182,9 @@ func (r *runningStep) fail(format string, arguments ...any) {
 // superviseTasks forwards signals, and kills the tasks of a step that has failed. Those that have got a signal to terminate
 // may be saving their work, so they get more time.
 func (r *runningStep) superviseTasks(timeout time.Duration) {
-	var expired, killDue <-chan time.Time
+	var expired, killDue <-chan struct{}
 	if timeout > 0 {
-		expired = time.After(timeout)
+		expired = runClock.After(r.ctx, timeout)
 	}
 	for failed, killDelay := r.failed, failureDelay; ; {
 		var number syscall.Signal
@@ -192,14 +192,14 @@ func (r *runningStep) superviseTasks(timeout time.Duration) {
 		case <-r.ctx.Done():
 			return
 		case <-failed:
-			failed, killDue = nil, time.After(killDelay)
+			failed, killDue = nil, runClock.After(r.ctx, killDelay)
 			continue
 		case received := <-r.signals:
 			number = received.(syscall.Signal)
 		case <-killDue:
-			number = syscall.SIGKILL
+			number, killDue = syscall.SIGKILL, nil
 		case <-expired:
-			number = syscall.SIGTERM
+			number, expired = syscall.SIGTERM, nil
 			r.fail("the step has reached its time limit of %v", timeout)
 		}
 		if number == syscall.SIGTERM || number == syscall.SIGINT {

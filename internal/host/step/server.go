@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/guest"
+	"github.com/gang-cluster/gang/internal/base/runclock"
 	"github.com/gang-cluster/gang/internal/host/mpienv"
 	"github.com/gang-cluster/gang/internal/host/step/slots"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
@@ -25,6 +26,9 @@ const (
 	// terminationTimeout is how long tasks may run after SIGTERM, as ranks may.
 	terminationTimeout = 30 * time.Second
 )
+
+// runClock times everything that kills a task, so that a pause or an outage uses up no timeout.
+var runClock = runclock.NewFileClock(guest.GetTimingPath(0))
 
 // server starts the tasks of one slot.
 type server struct {
@@ -96,8 +100,8 @@ func runScript(layout slots.Layout, script []string, terminations <-chan os.Sign
 		return syscall.WaitStatus(getStartExitCode(err) << 8), nil
 	}
 	status := waitForProcess(pid)
-	for start := time.Now(); len(listSessionProcesses(os.Getpid())) > 1 || leases.hasSteps(); time.Sleep(pollInterval) {
-		if elapsed := time.Since(start); elapsed > terminationTimeout || elapsed > leftoverTimeout && len(terminations) == 0 {
+	for stopwatch := runClock.StartStopwatch(); len(listSessionProcesses(os.Getpid())) > 1 || leases.hasSteps(); time.Sleep(pollInterval) {
+		if elapsed := stopwatch.GetElapsed(); elapsed > terminationTimeout || elapsed > leftoverTimeout && len(terminations) == 0 {
 			fmt.Fprintln(os.Stderr, "gang: warning: the script left background processes, which were killed; end it with `wait` to let them finish")
 			break
 		}

@@ -1,6 +1,7 @@
 package step
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -24,6 +25,8 @@ const (
 
 // task is a server's side of one task, which leads a session.
 type task struct {
+	// ctx ends with the task's connection.
+	ctx     context.Context
 	conn    *connection
 	pid     int
 	pmi     *taskPMI
@@ -35,7 +38,9 @@ type task struct {
 
 // runTask returns when the task has ended and the launcher has closed conn.
 func (s *server) runTask(conn *connection, spec *taskSpec) {
-	t := &task{conn: conn}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	t := &task{ctx: ctx, conn: conn}
 	defer t.close()
 	startError := t.start(spec)
 	t.isDone.Store(startError != nil)
@@ -134,9 +139,11 @@ func (t *task) signal(signal syscall.Signal) {
 	}
 	signalSession(t.pid, signal)
 	if signal == unix.SIGKILL { // A process that has left the session may keep the streams open.
-		for _, output := range t.outputs {
-			_ = output.SetReadDeadline(time.Now().Add(leftoverTimeout))
-		}
+		runClock.AfterFunc(t.ctx, leftoverTimeout, func() {
+			for _, output := range t.outputs {
+				_ = output.SetReadDeadline(time.Now())
+			}
+		})
 	}
 }
 
@@ -151,7 +158,7 @@ func (t *task) wait(s *server, killsLeftovers bool) {
 		t.report(taskReport{Exit: t.pmi.describeExit(status)})
 	}
 	if killsLeftovers {
-		defer time.AfterFunc(leftoverTimeout, func() { t.signal(unix.SIGKILL) }).Stop()
+		runClock.AfterFunc(t.ctx, leftoverTimeout, func() { t.signal(unix.SIGKILL) })
 	}
 	forwarders.Wait()
 	if killsLeftovers {

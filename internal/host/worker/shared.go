@@ -34,6 +34,7 @@ type sharedState struct {
 	admitLog diskspace.AdmitFunc
 	exchange *pmi.Exchange
 	gateway  *gateway.Gateway
+	clock    clockFeed
 	// placedJob has the current hosts of the ranks.
 	placedJob atomic.Pointer[gangpb.Job]
 

@@ -66,13 +66,6 @@ func (h *Host) GetLog(target *gangpb.JobIncarnation) *joblog.Log {
 	return shared.log
 }
 
-// RecordUnpausedTime passes the coordinator's clock to the job directory of an incarnation that this host coordinates.
-func (h *Host) RecordUnpausedTime(target *gangpb.JobIncarnation, unpausedTime time.Duration) {
-	if _, shared, err := h.getShared(target); err == nil {
-		shared.files.RecordUnpausedTime(unpausedTime)
-	}
-}
-
 // Barrier implements workerpb.SharedServer.
 func (h *Host) Barrier(ctx context.Context, request *workerpb.BarrierRequest) (*pmipb.BarrierResponse, error) {
 	_, shared, err := h.getShared(request.Job)

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/base/runclock"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
@@ -53,11 +54,14 @@ func (j *job) terminateRanks() error {
 	return err
 }
 
+// waitForExits gives each rank timeout on its own clock.
 func (j *job) waitForExits(ctx context.Context, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	stopwatches := map[*member]*runclock.Stopwatch{}
 	for _, m := range j.listMembers() {
-		for (m.IsRunning() || m.hasUnsentBytes() && !j.stop.isForced.Load()) && ctx.Err() == nil {
+		stopwatches[m] = m.getRunClock().StartStopwatch()
+	}
+	for m, stopwatch := range stopwatches {
+		for (m.IsRunning() || m.hasUnsentBytes() && !j.stop.isForced.Load()) && ctx.Err() == nil && stopwatch.GetElapsed() < timeout {
 			time.Sleep(exitPollInterval)
 		}
 	}

@@ -100,6 +100,9 @@ type Config struct {
 	// as under mpirun. OrphanTimeout, unless it is 0, bounds that wait if the main process is gone.
 	AwaitsStreams bool
 	OrphanTimeout time.Duration
+	// RunClockPath is the guest path of the file whose runclock.Clock times the processes that outlive the main one.
+	// If it is empty, they get wall time.
+	RunClockPath string
 	// TranslatedSyscalls also go to the listener, unless a restore injects them or the guest library
 	// marks them as calls whose results it translates itself.
 	TranslatedSyscalls []int

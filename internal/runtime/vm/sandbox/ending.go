@@ -10,10 +10,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/base/runclock"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
 
-// How long other processes may run on after the main process.
+// How long other processes may run on after the main process, on the clock of Config.RunClockPath.
 const (
 	// failureGracePeriod lets a "tee" write the last lines of a program that failed.
 	failureGracePeriod = time.Second
@@ -42,12 +43,16 @@ type ending struct {
 	view           *view
 	// isRestoring says that no guest code has run yet.
 	isRestoring bool
-	// terminationTimes holds when each process group last got SIGTERM from the caller.
-	terminationTimes map[int]time.Time
+	clock       runclock.Clock
+	// terminations run from when each process group last got SIGTERM from the caller.
+	terminations map[int]*runclock.Stopwatch
 	// status is set once the main process has exited or has become a placeholder.
 	status       *ExitStatus
 	isMainReaped bool
 	timeout      <-chan time.Time
+	// stopwatch, unless it is nil, must reach stopwatchLimit before timeout counts.
+	stopwatch      *runclock.Stopwatch
+	stopwatchLimit time.Duration
 	// isFrozen is what the caller has last reported.
 	isFrozen bool
 	// ticker samples the processes that remain after a success, once they have closed the standard streams.
@@ -55,6 +60,14 @@ type ending struct {
 	background backgroundWatch
 	verdict    backgroundVerdict
 	timerQuery timerQuery
+}
+
+func newEnding(config Config) ending {
+	e := ending{hasOpenStreams: config.AwaitsStreams, config: config, clock: runclock.NewWallClock(), terminations: map[int]*runclock.Stopwatch{}}
+	if config.RunClockPath != "" {
+		e.clock = runclock.NewFileClock(config.RunClockPath)
+	}
+	return e
 }
 
 // handleChildSignal takes the results of reapChildren, and reports whether every process has exited.
@@ -84,17 +97,22 @@ func (e *ending) hasSucceeded() bool { return e.status != nil && *e.status == Ex
 
 func (e *ending) startTimeout() {
 	e.ticker.stop()
+	e.stopwatch = nil
 	switch {
 	case e.status.Signal == unix.SIGKILL:
 		e.timeout = time.After(0)
 	case !e.hasSucceeded():
-		e.timeout = time.After(failureGracePeriod)
+		e.startStopwatch(failureGracePeriod)
 	case !e.hasOpenStreams:
 		debug.SetGCPercent(100) // The samples allocate, for an unlimited time.
 		e.timeout = e.ticker.start(e.config.MainPID)
 	case e.hasOrphanTimeout():
-		e.timeout = time.After(e.config.OrphanTimeout)
+		e.startStopwatch(e.config.OrphanTimeout)
 	}
+}
+
+func (e *ending) startStopwatch(limit time.Duration) {
+	e.stopwatch, e.stopwatchLimit, e.timeout = e.clock.StartStopwatch(), limit, time.After(runclock.PollInterval)
 }
 
 func (e *ending) handleFreezeReport(isFrozen bool) {
@@ -104,6 +122,10 @@ func (e *ending) handleFreezeReport(isFrozen bool) {
 
 // handleTimeout reports whether the remaining processes must be killed.
 func (e *ending) handleTimeout() bool {
+	if e.stopwatch != nil && e.stopwatch.GetElapsed() < e.stopwatchLimit {
+		e.timeout = time.After(runclock.PollInterval)
+		return false
+	}
 	if e.ticker.isStarted() {
 		if e.isFrozen || e.timerQuery == timerQuerySent || e.ticker.isMainFrozen() {
 			e.background.recordFreeze()
@@ -127,7 +149,7 @@ func (e *ending) hasOrphanTimeout() bool { return e.isMainReaped && e.config.Orp
 func (e *ending) hasTerminatingProcess() bool {
 	return slices.ContainsFunc(listBackgroundPIDs(e.config.MainPID), func(pid int) bool {
 		group, err := unix.Getpgid(pid)
-		return err == nil && time.Since(e.terminationTimes[group]) < terminationGracePeriod
+		return err == nil && e.terminations[group] != nil && e.terminations[group].GetElapsed() < terminationGracePeriod
 	})
 }
 

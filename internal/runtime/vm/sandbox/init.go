@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -157,7 +156,7 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 		return attachments{}, nil
 	default:
 		if received.Signal == unix.SIGTERM {
-			p.ending.terminationTimes[received.GroupID] = time.Now()
+			p.ending.terminations[received.GroupID] = p.ending.clock.StartStopwatch()
 		}
 		return attachments{}, unix.Kill(-received.GroupID, received.Signal)
 	}
@@ -167,7 +166,7 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 func (p *initProcess) setUp(setup *setupRequest, homeMounts []*os.File) ([]*os.File, error) {
 	config := &setup.Config
 	p.workingDirectory = config.WorkingDirectory
-	p.ending = ending{hasOpenStreams: config.AwaitsStreams, config: *config, terminationTimes: map[int]time.Time{}}
+	p.ending = newEnding(*config)
 	unix.Umask(0o022)
 	if err := unix.CloseRange(controlDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return nil, fmt.Errorf("mark inherited descriptors close-on-exec: %w", err)

@@ -1,0 +1,41 @@
+package coordinator
+
+import "time"
+
+// The job has one clock of the time in which its ranks could run. It stands still in outages, holds, and the pauses
+// of cuts and moves. Each checkpoint saves it, so a rollback turns it back. The leader gets it with the progress, and the
+// hosts from Shared.WatchUnpausedTime. See journal/one-clock-of-running-time.md.
+
+// unpausedTicks measures by the coordinator's uptime, so that a pause of its host adds nothing.
+type unpausedTicks struct {
+	lastUptime time.Duration
+	// unconfirmed are the ticks after which some host has not reported yet, oldest first.
+	unconfirmed []unpausedTick
+}
+
+type unpausedTick struct{ endUptime, duration time.Duration }
+
+// countUnpausedTick lets a tick count once every host has reported after it, because an outage begins before it is detected.
+func (c *Coordinator) countUnpausedTick() {
+	ticks, uptime := &c.detector.ticks, c.detector.uptime
+	tick, oldestReport := unpausedTick{endUptime: uptime, duration: uptime - ticks.lastUptime}, uptime
+	ticks.lastUptime = uptime
+	for _, state := range c.hosts {
+		oldestReport = min(oldestReport, state.reportUptime)
+	}
+	if c.isInOutage() || oldestReport < uptime-c.detector.getTimeouts().Suspicion {
+		ticks.unconfirmed = nil
+		return
+	}
+	// A job that is stopped during its start has a grace period too.
+	if (c.isRunning() || c.ending.phase == endDecided) && !c.isHeld() && c.getPause() == noPause {
+		ticks.unconfirmed = append(ticks.unconfirmed, tick)
+	}
+	for ; len(ticks.unconfirmed) > 0 && ticks.unconfirmed[0].endUptime <= oldestReport; ticks.unconfirmed = ticks.unconfirmed[1:] {
+		c.ledger.AddUnpausedTime(ticks.unconfirmed[0].duration)
+		c.unpausedTime = c.ledger.GetUnpausedTime()
+	}
+}
+
+// GetUnpausedTime returns the job's clock.
+func (c *Coordinator) GetUnpausedTime() time.Duration { return c.ledger.GetUnpausedTime() }
