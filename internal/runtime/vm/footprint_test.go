@@ -23,15 +23,20 @@ func (r *rank) loadPrecopy() *Restoration {
 	return restoration
 }
 
+// loadLastImage follows loadPrecopy, and leaves the VM frozen.
+func (r *rank) loadLastImage(restoration *Restoration) {
+	previous := r.image
+	_, snapshot := r.freezeAndSaveWith((*Frozen).SnapshotForMigration)
+	check(r.t, restoration.Load(r.ctx, imageWithFeed{r.image, snapshot}, listChanges(r.t, previous, r.image)))
+}
+
 func TestLoadTakesNoMoreMemoryThanTheSavedVM(t *testing.T) {
 	t.Parallel()
 	// Each runs the guest's first step, and loads its last image.
 	loadMove := func(r *rank) *Restoration {
 		restoration := r.loadPrecopy()
 		r.runStep()
-		previous := r.image
-		_, snapshot := r.freezeAndSaveWith((*Frozen).SnapshotForMigration)
-		check(r.t, restoration.Load(r.ctx, imageWithFeed{r.image, snapshot}, listChanges(r.t, previous, r.image)))
+		r.loadLastImage(restoration)
 		return restoration
 	}
 	operations := map[string]func(r *rank) *Restoration{

@@ -1,10 +1,12 @@
 package vm
 
 import (
+	"context"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -44,15 +46,20 @@ func (f *FreedRanges) addRange(address, length uint64) {
 
 // Overlaps reports whether extent may hold freed pages. f may be nil.
 func (f *FreedRanges) Overlaps(extent sparse.Extent) bool {
+	return overlapsExtents(f.listRanges(), extent)
+}
+
+// listRanges returns the sorted ranges since the last takeRanges, which the caller must not change. f may be nil.
+func (f *FreedRanges) listRanges() []sparse.Extent {
 	if f == nil {
-		return false
+		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.pending) > 0 {
 		f.united, f.pending = uniteExtents(f.united, f.pending), nil
 	}
-	return len(intersectExtents(f.united, []sparse.Extent{extent})) > 0
+	return f.united
 }
 
 // takeRanges returns the sorted ranges since the previous call. f may be nil.
@@ -74,14 +81,41 @@ func (c *capture) reclaimFreedPages() error {
 		return nil
 	}
 	for _, p := range c.processes {
-		var batch ptrace.Batch
-		for _, extent := range intersectExtents(listAnonymousExtents(p.mappings), ranges) {
-			// It fails for a mapping that has been locked since.
-			batch.Add("reclaim freed pages", unix.SYS_MADVISE, extent.Offset, extent.Length, unix.MADV_PAGEOUT).AllowFailure()
-		}
-		if err := p.run(&batch); err != nil {
+		if err := p.reclaimRanges(p.mappings, ranges); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// reclaimBeforePrecopy stops a running VM for a moment if it has freed pages. A precopy leaves out their ranges, whose
+// other pages would otherwise wait for the blackout. That is all that a failure costs.
+func (vm *VM) reclaimBeforePrecopy(ctx context.Context) {
+	if len(vm.config.FreedRanges.listRanges()) == 0 {
+		return
+	}
+	var ranges []sparse.Extent
+	takeRanges := sync.OnceFunc(func() { ranges = vm.config.FreedRanges.takeRanges() })
+	err := vm.visitMemoryOwnersBriefly(ctx, func(p *process) error {
+		takeRanges()
+		mappings, err := procfs.ReadMappings(p.pid)
+		if err != nil {
+			return err
+		}
+		return p.reclaimRanges(mappings, ranges)
+	})
+	if err != nil {
+		for _, extent := range ranges {
+			vm.config.FreedRanges.addRange(extent.Offset, extent.Length)
+		}
+	}
+}
+
+func (p *process) reclaimRanges(mappings []procfs.Mapping, ranges []sparse.Extent) error {
+	var batch ptrace.Batch
+	for _, extent := range intersectExtents(listAnonymousExtents(mappings), ranges) {
+		// It fails for a mapping that has been locked since.
+		batch.Add("reclaim freed pages", unix.SYS_MADVISE, extent.Offset, extent.Length, unix.MADV_PAGEOUT).AllowFailure()
+	}
+	return p.run(&batch)
 }

@@ -61,7 +61,12 @@ func (vm *VM) DeferMemory(keepsBase bool) {
 func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
-	return vm.captureRunning(ctx, writer, memory.Options{Series: vm.migrationSeries, DefersPages: vm.defersMemory, KeepsCleanPages: vm.keepsBase})
+	if !vm.defersMemory {
+		vm.reclaimBeforePrecopy(ctx)
+	}
+	return vm.captureRunning(ctx, writer, memory.Options{
+		Series: vm.migrationSeries, DefersPages: vm.defersMemory, KeepsCleanPages: vm.keepsBase, ListFreedRanges: vm.config.FreedRanges.listRanges,
+	})
 }
 
 // Presave is Precopy in the series of Snapshot, which then has less to copy while the VM is frozen.
@@ -208,6 +213,28 @@ func (vm *VM) runWhileFrozen(ctx context.Context, function func() error) error {
 		return function()
 	}
 	return vm.freezeBrieflyLocked(ctx, func(*Frozen) error { return function() })
+}
+
+// visitMemoryOwnersBriefly freezes the VM and calls visit for each address space, on the tracer's thread. It does nothing if the VM is frozen.
+func (vm *VM) visitMemoryOwnersBriefly(ctx context.Context, visit func(*process) error) error {
+	vm.freezeMu.Lock()
+	defer vm.freezeMu.Unlock()
+	if vm.isFrozen.Load() {
+		return nil
+	}
+	return vm.freezeBrieflyLocked(ctx, func(f *Frozen) error {
+		return f.tracer.Do(func() error {
+			for _, p := range f.listLiveProcesses() {
+				if p.memoryOwner != nil {
+					continue
+				}
+				if err := visit(p); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
 }
 
 func (vm *VM) freezeBrieflyLocked(ctx context.Context, function func(*Frozen) error) error {

@@ -134,23 +134,12 @@ func (vm *VM) attachTracker(p *process) (*trackedProcess, error) {
 func (vm *VM) attachMissingTrackers(ctx context.Context) {
 	untracked := proctree.ListTree(vm.sandbox.GetInitPID())
 	untracked = slices.DeleteFunc(untracked, func(pid int) bool { return pid == vm.sandbox.GetInitPID() || vm.findTrackedProcess(pid).isAttached() })
-	vm.freezeMu.Lock()
-	defer vm.freezeMu.Unlock()
-	if len(untracked) == 0 || vm.isFrozen.Load() {
+	if len(untracked) == 0 {
 		return
 	}
-	_ = vm.freezeBrieflyLocked(ctx, func(f *Frozen) error {
-		return f.tracer.Do(func() error {
-			for _, p := range f.listLiveProcesses() {
-				if p.memoryOwner != nil {
-					continue
-				}
-				if _, err := vm.attachTracker(p); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+	_ = vm.visitMemoryOwnersBriefly(ctx, func(p *process) error {
+		_, err := vm.attachTracker(p)
+		return err
 	})
 }
 

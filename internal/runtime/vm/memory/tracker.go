@@ -74,6 +74,9 @@ type Options struct {
 	// passes the current mappings to visit, unless that is nil. A Live capture calls it to register
 	// mappings, and between protecting and copying. If it is nil, a Live capture protects nothing, and the next capture copies the same pages again.
 	Freeze FreezeFunc
+	// ListFreedRanges, which may be nil, is called after the scan of a Live capture. It returns the sorted ranges that may hold
+	// pages of MADV_FREE, which then count as unpopulated. They can fill the memory limit, and a destination could not reclaim them.
+	ListFreedRanges func() []sparse.Extent
 	// Sharing is nil only for a process that has no relative. Borrowed pages are not saved.
 	Sharing *Sharing
 	// RunOnTracer, which may be nil, calls its argument on the thread that traces the process. With
@@ -294,6 +297,9 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 	pages, err := space.scanMappings(mappings, t.features)
 	if err != nil {
 		return pageStates{}, err
+	}
+	if options.ListFreedRanges != nil {
+		pages.populated = pages.populated.subtract(pageSet(options.ListFreedRanges()).subtract(pages.private))
 	}
 	if options.OmitsPages && t.features.missesHugeZeroPage {
 		pages.possiblyZero = space.listSharedChunks(pages.huge)
