@@ -1640,6 +1640,7 @@ type Entry struct {
 	// In an input stream: the position, from 1, of the shared input that holds the contents, which are then left out.
 	SharedInput uint32 `protobuf:"varint,70,opt,name=shared_input,json=sharedInput,proto3" json:"shared_input,omitempty"`
 	// For an output: the job has this path, but the stream leaves it as it is, and has no contents for it.
+	// For a removal, or the input of an update: it is left to a later stream. With renamed_path, it waits for that file.
 	IsOmitted bool `protobuf:"varint,100,opt,name=is_omitted,json=isOmitted,proto3" json:"is_omitted,omitempty"`
 	// For an output file: it is extended in place, if its path has its beginning.
 	IsLog bool `protobuf:"varint,101,opt,name=is_log,json=isLog,proto3" json:"is_log,omitempty"`

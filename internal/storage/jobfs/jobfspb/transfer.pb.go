@@ -284,7 +284,8 @@ type Record_DirectoryMove struct {
 }
 
 type Record_OutputRemoval struct {
-	// The job path at which the job has removed its own file or directory from a live base. version_key differs for a later removal.
+	// The job path at which the job has removed its own file or directory from a live base. With a mode, the job has an entry of
+	// that type there now, so only the other of the two is removed.
 	OutputRemoval *Entry `protobuf:"bytes,52,opt,name=output_removal,json=outputRemoval,proto3,oneof"`
 }
 
@@ -341,9 +342,12 @@ type OutputRecord struct {
 	Appends []*OutputRecord_Mark `protobuf:"bytes,31,rep,name=appends,proto3" json:"appends,omitempty"`
 	Tails   []*OutputRecord_Tail `protobuf:"bytes,32,rep,name=tails,proto3" json:"tails,omitempty"`
 	// The key of the job's lease. Empty in the records of earlier releases.
-	JobKey        string `protobuf:"bytes,33,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JobKey  string                 `protobuf:"bytes,33,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	Backups []*OutputRecord_Backup `protobuf:"bytes,34,rep,name=backups,proto3" json:"backups,omitempty"`
+	// The first conflict of a transfer that has not completed.
+	UnreportedConflict string `protobuf:"bytes,35,opt,name=unreported_conflict,json=unreportedConflict,proto3" json:"unreported_conflict,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OutputRecord) Reset() {
@@ -460,6 +464,20 @@ func (x *OutputRecord) GetJobKey() string {
 	return ""
 }
 
+func (x *OutputRecord) GetBackups() []*OutputRecord_Backup {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *OutputRecord) GetUnreportedConflict() string {
+	if x != nil {
+		return x.UnreportedConflict
+	}
+	return ""
+}
+
 type Record_Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -469,7 +487,7 @@ type Record_Header struct {
 	StdinSize *uint64 `protobuf:"varint,4,opt,name=stdin_size,json=stdinSize,proto3,oneof" json:"stdin_size,omitempty"`
 	// Output only: the entries appear in the order of the listing, once all have been received.
 	IsOrdered bool `protobuf:"varint,5,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
-	// Output only: nothing is removed unless an entry needs its path, and no attributes are updated.
+	// Output only: no earlier output outside the live bases is removed unless an entry needs its path.
 	DefersRemovals bool `protobuf:"varint,6,opt,name=defers_removals,json=defersRemovals,proto3" json:"defers_removals,omitempty"`
 	// The number of entry records that follow.
 	EntryCount    uint32 `protobuf:"varint,7,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
@@ -750,6 +768,59 @@ func (x *OutputRecord_Tail) GetHash() uint64 {
 	return 0
 }
 
+// Backup is the version that the job's first output at local_path has displaced, although the job did not start from it.
+type OutputRecord_Backup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LocalPath     []byte                 `protobuf:"bytes,1,opt,name=local_path,json=localPath,proto3" json:"local_path,omitempty"`
+	BackupPath    []byte                 `protobuf:"bytes,2,opt,name=backup_path,json=backupPath,proto3" json:"backup_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputRecord_Backup) Reset() {
+	*x = OutputRecord_Backup{}
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputRecord_Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputRecord_Backup) ProtoMessage() {}
+
+func (x *OutputRecord_Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputRecord_Backup.ProtoReflect.Descriptor instead.
+func (*OutputRecord_Backup) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP(), []int{1, 2}
+}
+
+func (x *OutputRecord_Backup) GetLocalPath() []byte {
+	if x != nil {
+		return x.LocalPath
+	}
+	return nil
+}
+
+func (x *OutputRecord_Backup) GetBackupPath() []byte {
+	if x != nil {
+		return x.BackupPath
+	}
+	return nil
+}
+
 var File_internal_storage_jobfs_jobfspb_transfer_proto protoreflect.FileDescriptor
 
 const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
@@ -794,7 +865,7 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x06R\aversionB\v\n" +
 	"\t_group_idB\x06\n" +
-	"\x04kind\"\x85\x06\n" +
+	"\x04kind\"\xbb\a\n" +
 	"\fOutputRecord\x12.\n" +
 	"\x13followed_move_count\x183 \x01(\rR\x11followedMoveCount\x128\n" +
 	"\x0epublished_logs\x184 \x03(\v2\x11.gang.jobfs.EntryR\rpublishedLogs\x12<\n" +
@@ -807,7 +878,9 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\toriginals\x18\x1e \x03(\fR\toriginals\x127\n" +
 	"\aappends\x18\x1f \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\aappends\x123\n" +
 	"\x05tails\x18  \x03(\v2\x1d.gang.jobfs.OutputRecord.TailR\x05tails\x12\x17\n" +
-	"\ajob_key\x18! \x01(\tR\x06jobKey\x1aK\n" +
+	"\ajob_key\x18! \x01(\tR\x06jobKey\x129\n" +
+	"\abackups\x18\" \x03(\v2\x1f.gang.jobfs.OutputRecord.BackupR\abackups\x12/\n" +
+	"\x13unreported_conflict\x18# \x01(\tR\x12unreportedConflict\x1aK\n" +
 	"\x04Mark\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\aversion\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x1ag\n" +
@@ -816,7 +889,12 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"local_path\x18\x01 \x01(\fR\tlocalPath\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x12\n" +
-	"\x04hash\x18\x04 \x01(\x06R\x04hashB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
+	"\x04hash\x18\x04 \x01(\x06R\x04hash\x1aH\n" +
+	"\x06Backup\x12\x1d\n" +
+	"\n" +
+	"local_path\x18\x01 \x01(\fR\tlocalPath\x12\x1f\n" +
+	"\vbackup_path\x18\x02 \x01(\fR\n" +
+	"backupPathB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
 
 var (
 	file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescOnce sync.Once
@@ -830,40 +908,42 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP() []byte {
 	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescData
 }
 
-var file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_storage_jobfs_jobfspb_transfer_proto_goTypes = []any{
-	(*Record)(nil),            // 0: gang.jobfs.Record
-	(*OutputRecord)(nil),      // 1: gang.jobfs.OutputRecord
-	(*Record_Header)(nil),     // 2: gang.jobfs.Record.Header
-	(*Record_Update)(nil),     // 3: gang.jobfs.Record.Update
-	(*OutputRecord_Mark)(nil), // 4: gang.jobfs.OutputRecord.Mark
-	(*OutputRecord_Tail)(nil), // 5: gang.jobfs.OutputRecord.Tail
-	(*Entry)(nil),             // 6: gang.jobfs.Entry
-	(*DirectoryMove)(nil),     // 7: gang.jobfs.DirectoryMove
+	(*Record)(nil),              // 0: gang.jobfs.Record
+	(*OutputRecord)(nil),        // 1: gang.jobfs.OutputRecord
+	(*Record_Header)(nil),       // 2: gang.jobfs.Record.Header
+	(*Record_Update)(nil),       // 3: gang.jobfs.Record.Update
+	(*OutputRecord_Mark)(nil),   // 4: gang.jobfs.OutputRecord.Mark
+	(*OutputRecord_Tail)(nil),   // 5: gang.jobfs.OutputRecord.Tail
+	(*OutputRecord_Backup)(nil), // 6: gang.jobfs.OutputRecord.Backup
+	(*Entry)(nil),               // 7: gang.jobfs.Entry
+	(*DirectoryMove)(nil),       // 8: gang.jobfs.DirectoryMove
 }
 var file_internal_storage_jobfs_jobfspb_transfer_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Record.header:type_name -> gang.jobfs.Record.Header
-	6,  // 1: gang.jobfs.Record.entry:type_name -> gang.jobfs.Entry
-	6,  // 2: gang.jobfs.Record.removal:type_name -> gang.jobfs.Entry
+	7,  // 1: gang.jobfs.Record.entry:type_name -> gang.jobfs.Entry
+	7,  // 2: gang.jobfs.Record.removal:type_name -> gang.jobfs.Entry
 	3,  // 3: gang.jobfs.Record.update:type_name -> gang.jobfs.Record.Update
-	6,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
-	6,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
-	7,  // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
-	6,  // 7: gang.jobfs.Record.output_removal:type_name -> gang.jobfs.Entry
-	6,  // 8: gang.jobfs.OutputRecord.published_logs:type_name -> gang.jobfs.Entry
-	6,  // 9: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
+	7,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
+	7,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
+	8,  // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
+	7,  // 7: gang.jobfs.Record.output_removal:type_name -> gang.jobfs.Entry
+	7,  // 8: gang.jobfs.OutputRecord.published_logs:type_name -> gang.jobfs.Entry
+	7,  // 9: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
 	4,  // 10: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
 	3,  // 11: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
-	6,  // 12: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
+	7,  // 12: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
 	4,  // 13: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
 	5,  // 14: gang.jobfs.OutputRecord.tails:type_name -> gang.jobfs.OutputRecord.Tail
-	6,  // 15: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
-	6,  // 16: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 15: gang.jobfs.OutputRecord.backups:type_name -> gang.jobfs.OutputRecord.Backup
+	7,  // 16: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
+	7,  // 17: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_transfer_proto_init() }
@@ -896,7 +976,7 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
