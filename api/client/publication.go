@@ -95,5 +95,5 @@ func (c *Client) writePublication(ctx context.Context, job *gangpb.Job, address 
 // isOnlyUnpublishedOutputNeeded reports whether the output directory of job, which has ended, has all that a client has published.
 // The output of a job that it ran after may have replaced such files since.
 func isOnlyUnpublishedOutputNeeded(job *gangpb.Job) bool {
-	return job.IsPublishedByClient() && job.GetPublication().GetSequence() > 0 && !job.GetPublication().GetIsPartial() && len(job.GetSpec().GetAfter()) == 0
+	return job.IsPublishedByClient() && job.GetPublication().GetSequence() > 0 && len(job.GetSpec().GetAfter()) == 0
 }

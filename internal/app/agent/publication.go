@@ -22,7 +22,12 @@ func newPublication(request *gangpb.DeliverOutputRequest) *jobfs.Publication {
 	}
 	return &jobfs.Publication{
 		Paths: worker.GetPublishedPaths(job.Spec), Sequence: job.Publication.Sequence, IsFinal: job.State.IsFinal(), PublishesOpenFiles: request.PublishesOpenFiles,
+		Unwritten: getUnwrittenVersions(job),
 	}
+}
+
+func getUnwrittenVersions(job *gangpb.Job) jobfs.UnwrittenVersions {
+	return jobfs.UnwrittenVersions{Paths: job.Publication.GetUnwrittenPaths(), Sequence: job.Publication.GetUnwrittenSequence()}
 }
 
 // indexLogSizes returns jobfs.Publication.LogSizes.
@@ -64,7 +69,7 @@ func (s *jobDataService) sendPublication(job *gangpb.Job, request *gangpb.Downlo
 	if hasPaths, err := s.hasPublishedPaths(stream.Context(), job); err != nil || !hasPaths && !job.State.IsFinal() {
 		return err
 	}
-	publication := &jobfs.Publication{Sequence: job.Publication.GetSequence(), IsFinal: job.State.IsFinal(), PublishesOpenFiles: job.PublishesOpenFiles()}
+	publication := &jobfs.Publication{Sequence: job.Publication.GetSequence(), IsFinal: job.State.IsFinal(), PublishesOpenFiles: job.PublishesOpenFiles(), Unwritten: getUnwrittenVersions(job)}
 	if err := s.sendOutput(job, request, publication, stream); err != nil || publication.IsFinal {
 		return err
 	}

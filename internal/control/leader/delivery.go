@@ -106,8 +106,8 @@ func (d *deliverer) deliverOutput(j *job) {
 			request := &gangpb.DeliverOutputRequest{Job: d.core.buildTaskView(j), UnwrittenAncestors: d.listUnwrittenAncestors(j)}
 			// The VMs of a job that has ended at a checkpoint have files in their home directories.
 			request.Job.Checkpoint.Ranks, request.Job.Spec.HomeDirectory = j.GetCheckpoint().GetRanks(), j.GetSpec().FindHomeDirectory()
-			if j.MayPublish() && !j.GetPublication().GetIsPartial() {
-				request.Job.Publication = &gangpb.Publication{Sequence: j.GetPublication().GetSequence()}
+			if published := j.GetPublication(); j.MayPublish() {
+				request.Job.Publication = &gangpb.Publication{Sequence: published.GetSequence(), UnwrittenPaths: published.GetUnwrittenPaths(), UnwrittenSequence: published.GetUnwrittenSequence()}
 			}
 			d.tasks.startTask(&j.task, target, request, func(result CallResult) { d.completeDelivery(j, target, result) })
 		}

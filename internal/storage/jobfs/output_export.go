@@ -32,13 +32,15 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	if err := sparse.ReadMessage(ctx, image, dirformat.ManifestExtent, dirformat.Version, manifest); err != nil {
 		return fmt.Errorf("export job directory: %w", err)
 	}
+	removed := current.listRemovedNames(manifest)
 	notes := current.DetachBase(manifest)
 	addedContents, warnings := additions.addToTree(current)
 	finder := FindChanges(current, manifest, ChangeOptions{RestoredInputs: restoredInputs, IsOmitted: current.IsCurrentFollower})
-	finder.Changes.Warnings = append(finder.Changes.Warnings, warnings...)
+	removed.addToListing(current, &finder.Changes)
+	finder.Changes.Warnings = slices.Concat(removed.keepPrivateSources(&finder.Changes), finder.Changes.Warnings, warnings)
 	finder.Changes.Superseded, finder.Changes.DirectoryMoves = current.listSupersededVersions(), current.directoryMoves
 	if additions.Publication != nil {
-		additions.Publication.selectEntries(current, finder)
+		additions.Publication.selectEntries(current, finder, removed)
 	} else {
 		finder.Changes.Notes = notes
 	}
@@ -128,7 +130,7 @@ func (f *changeFinder) visitPath(name string, node *Inode, isInput bool) {
 	entry := &jobfspb.Entry{Path: []byte(name), Mode: node.Mode, GroupId: node.groupID, ModificationTime: node.modificationTime, SymlinkTarget: node.symlinkTarget}
 	entry.IsRestoredInput = isInput && f.isRestored[name] && (node.Children != nil || node.Version == 0)
 	if node.Children == nil {
-		entry.ReplacedInput = input
+		entry.ReplacedInput, entry.FollowsRemoval = input, input != nil && !isInput
 	}
 	switch {
 	case input == nil && strings.HasPrefix(name, dirformat.PartialPutPrefix):
@@ -212,5 +214,9 @@ func (f *changeFinder) addFile(entry *jobfspb.Entry, node *Inode) {
 }
 
 func (f *changeFinder) addUpdate(input *jobfspb.Entry, node *Inode) {
-	f.Changes.Updates = append(f.Changes.Updates, &jobfspb.Record_Update{Input: input, Mode: node.Mode, GroupId: node.groupID, ModificationTime: node.modificationTime})
+	update := &jobfspb.Record_Update{Input: input, Mode: node.Mode, GroupId: node.groupID, ModificationTime: node.modificationTime, Version: uint64(node.changeTime)}
+	if node.Children != nil {
+		update.Version = node.Version // Its change time follows its entries.
+	}
+	f.Changes.Updates = append(f.Changes.Updates, update)
 }

@@ -7,6 +7,8 @@ import (
 	"path"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -17,6 +19,8 @@ type Publication struct {
 	Paths PublishedPaths
 	// Sequence is that of the job's newest PublicationResult, or 0.
 	Sequence uint64
+	// Unwritten has what those publications have left out, which the final one repeats.
+	Unwritten UnwrittenVersions
 	// IsFinal selects all changes that are not published, for the output of a job that has ended.
 	IsFinal bool
 	// A file that was closed, opened again and overwritten has lost its closed version. The files that were closed after it wait for it.
@@ -51,6 +55,8 @@ type plannedEntry struct {
 	sequence uint64
 	// isNew means that this export is the first that may write this version.
 	isNew bool
+	// isPending means that a later publication writes this file, because it is open or waits for one that is.
+	isPending bool
 }
 
 // listPlannedEntries returns one element for each of entries, in which a directory precedes its contents.
@@ -81,7 +87,7 @@ func (e *plannedEntry) isOverwritten() bool {
 }
 
 // selectEntries omits and orders the entries that finder has listed.
-func (p *Publication) selectEntries(current *Tree, finder *changeFinder) {
+func (p *Publication) selectEntries(current *Tree, finder *changeFinder, removed removedNames) {
 	changes := &finder.Changes
 	planned := listPlannedEntries(current, changes.Entries)
 	isPublished := func(jobPath string) bool { return current.allPathsSequence > 0 || p.Paths.contains(jobPath) }
@@ -94,8 +100,9 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder) {
 		state := e.node.closeState
 		switch e.IsLog = slices.Contains(p.Paths.Logs, name) && dirformat.IsRegular(e.Mode); {
 		case p.IsFinal:
-			// Hard links are written together.
-			e.isNew = e.sequence == 0 || max(e.sequence, state.changeSequence) > published || state.isOpen || len(e.node.Links) > 1
+			e.isNew = e.sequence == 0 && (!e.IsInputDirectory || e.IsRestoredInput) || max(e.sequence, state.changeSequence) > published || state.isOpen || p.Unwritten.contains(name, e.sequence)
+			// Different publications write the hard links of a file as copies.
+			e.IsRelinked = !e.isNew && len(e.node.Links) > 1
 		case e.IsLog:
 			e.isNew = max(e.sequence, state.changeSequence) > p.Sequence
 			if size := p.LogSizes[name]; max(e.sequence, state.rewriteSequence) <= p.Sequence && p.Sequence > 0 && size <= e.Size && e.AppendOffset == nil && len(e.node.Links) == 1 {
@@ -105,17 +112,32 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder) {
 			e.isNew = isPublished(name) && (max(e.sequence, state.changeSequence) > published || e.IsRestoredInput && published == 0)
 		default:
 			e.isNew = isPublished(name) && e.hasClosedVersion() && (e.sequence > published || e.IsRestoredInput && published == 0)
+			e.isPending = isPublished(name) && !e.hasClosedVersion()
 		}
 	}
 	if !p.IsFinal {
 		p.deferEntries(planned, current.allPathsSequence > 0)
-		isUnselected := func(input *jobfspb.Entry) bool { return !isPublished(string(input.Path)) }
-		changes.Removals = slices.DeleteFunc(changes.Removals, isUnselected)
-		changes.Updates = slices.DeleteFunc(changes.Updates, func(update *jobfspb.Record_Update) bool { return isUnselected(update.Input) })
 		changes.Warnings, changes.DefersRemovals = nil, p.Result.BlockingPath != ""
 	}
 	changes.IsOrdered = true
-	orderEntries(planned, finder)
+	if orderEntries(planned, finder); p.IsFinal {
+		return
+	}
+	// A change without a sequence is in an uploaded root, or undoes a rolled-back run.
+	isDeferred := func(jobPath string, sequence uint64) bool {
+		return !isPublished(jobPath) || changes.DefersRemovals && (sequence == 0 || sequence > p.Result.Sequence)
+	}
+	removed.omitRemovals(changes, planned, isDeferred)
+	for _, update := range changes.Updates {
+		var state closeState
+		if entry := current.FindLink(string(update.Input.Path)); entry != nil {
+			state = entry.Child.closeState
+		}
+		if isDeferred(string(update.Input.Path), max(state.sequence, state.changeSequence)) {
+			update.Input = proto.CloneOf(update.Input)
+			update.Input.IsOmitted = true
+		}
+	}
 }
 
 // deferEntries leaves out the files that have lost their closed version and what follows them, and cuts those that were only appended to.
@@ -142,17 +164,22 @@ func (p *Publication) deferEntries(planned []*plannedEntry, sendsMessages bool) 
 		p.Result.BlockingPath = string(blocking.Path)
 	}
 	for _, e := range planned {
-		e.isNew = e.isNew && (e.IsLog || e.sequence < blockedSequence && !e.isOverwritten())
+		if e.isNew && !e.IsLog && (e.sequence >= blockedSequence || e.isOverwritten()) {
+			e.isNew, e.isPending = false, true
+		}
 	}
 }
 
 // orderEntries lists the directories, then the files in the order of their completion, and then the logs. It assigns the hard links anew.
 func orderEntries(planned []*plannedEntry, finder *changeFinder) {
-	isNeeded := map[string]bool{".": true}
+	isNeeded, isRelinked := map[string]bool{".": true}, map[string]bool{}
 	for _, e := range slices.Backward(planned) {
-		if name := string(e.Path); e.isNew || isNeeded[name] {
+		switch name := string(e.Path); {
+		case e.isNew || isNeeded[name]:
 			isNeeded[path.Dir(name)] = true
-		} else {
+		case e.IsRelinked || isRelinked[name]:
+			e.IsRelinked, isRelinked[path.Dir(name)] = true, true
+		default:
 			e.IsOmitted = true
 		}
 	}

@@ -49,7 +49,7 @@ func (j *publishingJob) restartMounts() {
 func (j *publishingJob) publish(publication Publication) string {
 	j.t.Helper()
 	j.Checkpoint(j.mounts...)
-	publication.Paths, publication.Sequence = j.publishedPaths, j.sequence
+	publication.Paths, publication.Sequence, publication.Unwritten = j.publishedPaths, j.sequence, j.unwritten
 	lease := Must(transfer.AcquireLease(context.Background(), j.WorkingDirectory, "job", nil))
 	defer lease.Release()
 	var stream bytes.Buffer

@@ -268,6 +268,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 		s.tree.importDirectory(directory)
 	}
 	s.tree.beginEntryChange(c.node, source.Name)
+	s.tree.recordInputRename(source)
 	s.tree.beginEntryChange(newParent, string(rename.NewName))
 	for _, directory := range baseDirectories {
 		s.tree.detachRenamedDirectory(directory)

@@ -147,7 +147,21 @@ func (s *Server) recordRemoval(entry *Link) {
 	// A file that no snapshot has had cannot have been published.
 	if s.publication.isTracking && (s.publication.saved == 0 || entry.sequence <= s.publication.saved) {
 		s.recordEvent(entry)
+	} else if s.publication.isTracking {
+		s.tree.takeSequence() // The whiteout may have it.
 	}
+}
+
+// isRemovalPublished reports whether a publication has applied the job's newest removal of name in directory, with all that was below it.
+func (s *Server) isRemovalPublished(directory *Inode, name string) bool {
+	sequence, jobPath, p := directory.Children.Whiteouts[name].GetSequence(), path.Join(directory.GetJobPath(), name), s.publication
+	paths := s.config.PublishedPaths
+	if sequence == 0 || sequence > p.published || !paths.contains(jobPath) && (s.tree.allPathsSequence == 0 || p.published < s.tree.allPathsSequence) ||
+		paths.HasSeparateOutput && !dirformat.IsOutside(jobPath) || s.isPrivatePath(jobPath) {
+		return false
+	}
+	return !p.unwritten.contains(jobPath, sequence) &&
+		(sequence > p.unwritten.Sequence || !slices.ContainsFunc(p.unwritten.Paths, func(unwritten []byte) bool { return isAtOrBelow(string(unwritten), jobPath) }))
 }
 
 // recordCompletion makes the current state of node a version to publish, at the position of sequence.
@@ -290,10 +304,14 @@ func (s *Server) RecordAbortedCut() {
 	s.publication.publishable = s.publication.previousPublishable
 }
 
-// UnwrittenVersions has the files that the result of dirformat.CoverPaths covers, as far as they were complete at Sequence.
+// UnwrittenVersions has the files and removals that the result of dirformat.CoverPaths covers, as far as they were complete at Sequence.
 type UnwrittenVersions struct {
 	Paths    [][]byte
 	Sequence uint64
+}
+
+func (v UnwrittenVersions) contains(jobPath string, sequence uint64) bool {
+	return sequence <= v.Sequence && dirformat.IsCovered(v.Paths, jobPath)
 }
 
 // RecordPublication takes the Sequence of the job's newest PublicationResult, and what any publication may not have written at its path.

@@ -277,7 +277,8 @@ func (t *Tree) beginEntryChange(directory *Inode, name string) {
 	}
 	if t.importDirectory(directory); entry != nil {
 		t.importLink(entry, entry.Child.describeVersion())
-		if whiteout := entry.buildWhiteout(); whiteout != nil {
+		// In a job that publishes files, the change takes the next sequence.
+		if whiteout := entry.buildWhiteout(t.lastSequence + 1); whiteout != nil {
 			t.AddWhiteout(directory, whiteout)
 		}
 		entry.Child.endSharedUse()

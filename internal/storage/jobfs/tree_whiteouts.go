@@ -85,13 +85,33 @@ func computeWhiteoutCost(whiteout *jobfspb.Whiteout) int {
 	return byteCount
 }
 
-// JoinWhiteouts returns one that hides what either does. Both may be nil.
+// JoinWhiteouts returns one that hides what either does. Both may be nil, and b is the newer.
 func JoinWhiteouts(a, b *jobfspb.Whiteout) *jobfspb.Whiteout {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
 	fingerprints := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Fingerprints, b.Fingerprints))))
-	return &jobfspb.Whiteout{Name: b.Name, Fingerprints: fingerprints, OwnTimes: joinTimes(a.OwnTimes, b.OwnTimes), Children: joinWhiteoutLists(a.Children, b.Children)}
+	return &jobfspb.Whiteout{
+		Name: b.Name, Fingerprints: fingerprints, OwnTimes: joinTimes(a.OwnTimes, b.OwnTimes), Children: joinWhiteoutLists(a.Children, b.Children),
+		Sequence: max(a.Sequence, b.Sequence), InputInode: cmp.Or(b.InputInode, a.InputInode), OutputInode: cmp.Or(b.OutputInode, a.OutputInode),
+		IsInputRenamed: b.IsInputRenamed || b.InputInode == 0 && a.IsInputRenamed,
+	}
+}
+
+// SelectHiddenVersions returns whiteout without the sequences and inodes of its job, for the tree of another.
+func SelectHiddenVersions(whiteout *jobfspb.Whiteout) *jobfspb.Whiteout {
+	selected := &jobfspb.Whiteout{Name: whiteout.Name, Fingerprints: whiteout.Fingerprints, OwnTimes: whiteout.OwnTimes}
+	for _, child := range whiteout.Children {
+		selected.Children = append(selected.Children, SelectHiddenVersions(child))
+	}
+	return selected
+}
+
+// recordInputRename follows beginEntryChange for the source of a rename.
+func (t *Tree) recordInputRename(source *Link) {
+	if source.isInputOfBase() {
+		t.AddWhiteout(source.Parent, &jobfspb.Whiteout{Name: []byte(source.Name), InputInode: source.Child.number, IsInputRenamed: true})
+	}
 }
 
 // joinWhiteoutLists returns one whiteout for each name in the lists, sorted by name.
@@ -143,14 +163,17 @@ func hidesVersion(whiteout *jobfspb.Whiteout, status *livebase.Status) bool {
 }
 
 // buildWhiteout returns the whiteout for what the job's output may have made of l, and for what a directory hides. It is nil if there is nothing to hide.
-func (l *Link) buildWhiteout() *jobfspb.Whiteout {
-	node, whiteout := l.Child, &jobfspb.Whiteout{Name: []byte(l.Name)}
+func (l *Link) buildWhiteout(sequence uint64) *jobfspb.Whiteout {
+	node, whiteout := l.Child, &jobfspb.Whiteout{Name: []byte(l.Name), Sequence: sequence}
+	if l.isInputOfBase() {
+		whiteout.InputInode = node.number
+	}
 	if node.Children == nil {
-		whiteout.OwnTimes = node.live.GetSavedTimes()
+		whiteout.OwnTimes, whiteout.OutputInode = node.live.GetSavedTimes(), node.number
 	} else {
 		var children []*jobfspb.Whiteout
 		for entry := range node.Children.iterateAfter(0) {
-			if child := entry.buildWhiteout(); child != nil {
+			if child := entry.buildWhiteout(sequence); child != nil {
 				children = append(children, child)
 			}
 		}
@@ -177,7 +200,7 @@ func (l *Link) listDirectoryFingerprints() (fingerprints []uint64) {
 }
 
 func omitEmptyWhiteout(whiteout *jobfspb.Whiteout) *jobfspb.Whiteout {
-	if whiteout.OwnTimes == nil && len(whiteout.Fingerprints)+len(whiteout.Children) == 0 {
+	if whiteout.OwnTimes == nil && whiteout.InputInode == 0 && len(whiteout.Fingerprints)+len(whiteout.Children) == 0 {
 		return nil
 	}
 	return whiteout

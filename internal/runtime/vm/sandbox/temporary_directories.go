@@ -16,10 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
-
-// savedHomeDirectory, in the working directory, receives the files of each sandbox's home directory.
-const savedHomeDirectory = "gang-home"
 
 var (
 	standardTemporaryDirectories = []string{"/tmp", "/dev/shm", "/var/tmp"}
@@ -54,7 +52,7 @@ func (c *Config) getPrivateHome() string {
 
 // GetSavedHomeDirectory returns the directory, relative to the working directory, that receives the home directory's files.
 func GetSavedHomeDirectory(hostname string) string {
-	return filepath.Join(savedHomeDirectory, cmp.Or(hostname, "host"))
+	return filepath.Join(dirformat.SavedHomeDirectory, cmp.Or(hostname, "host"))
 }
 
 // IsSavedHomeFile reports whether a file that the guest wrote at that path below its home directory may be a result.

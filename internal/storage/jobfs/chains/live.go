@@ -24,7 +24,7 @@ func (s succession) addOwnWhiteouts(history *chainHistory, directory *jobfs.Inod
 		childPath := path.Join(jobPath, name)
 		if entry := directory.Children.ByName[name]; (entry == nil || entry.Child.Base == nil || entry.Child.IsCreatedDirectory()) && !s.isSeparate(childPath) {
 			change := history.beginChange(s.relocatePath(childPath, ""), nil)
-			change.whiteout = jobfs.JoinWhiteouts(change.whiteout, whiteout)
+			change.whiteout = jobfs.JoinWhiteouts(change.whiteout, jobfs.SelectHiddenVersions(whiteout))
 		}
 	}
 	for name, entry := range directory.Children.ByName {

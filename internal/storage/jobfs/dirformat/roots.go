@@ -12,6 +12,8 @@ import (
 const (
 	// RootsDirectory is an entry of the top directory that listings omit.
 	RootsDirectory = ".gang-roots"
+	// SavedHomeDirectory, in the working directory, receives the files of the private home directories of a job that has stopped.
+	SavedHomeDirectory = "gang-home"
 	// MaxRootCount bounds the roots besides the working directory. Each is a mount in every VM.
 	MaxRootCount = 512
 )

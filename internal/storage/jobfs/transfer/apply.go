@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,8 +23,8 @@ import (
 )
 
 const (
-	// maxOutputRecordCount exceeds the number of entries that fit the metadata budget, plus all inputs.
-	maxOutputRecordCount = dirformat.MaxMetadataBytes/dirformat.LinkCostBytes + 2*dirformat.MaxInputEntryCount
+	// maxOutputRecordCount exceeds the number of entries that fit the metadata budget, plus all inputs, with a removal for each.
+	maxOutputRecordCount = 2*dirformat.MaxMetadataBytes/dirformat.LinkCostBytes + 2*dirformat.MaxInputEntryCount
 	maxWarningCount      = 100
 	ownerPermissions     = 0o700
 )
@@ -37,7 +38,7 @@ type Summary struct {
 	Warnings []string
 	// IsPartial means that some change of the job is missing from its path. A backup alone does not set it.
 	IsPartial bool
-	// UnwrittenPaths is the result of dirformat.CoverPaths for the listed files that are not at their paths.
+	// UnwrittenPaths is the result of dirformat.CoverPaths for the listed files that are not at their paths, and the removals that were refused or withheld.
 	UnwrittenPaths [][]byte
 }
 
@@ -136,6 +137,7 @@ func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options App
 	for _, version := range changes.Superseded {
 		a.supersededVersions[string(version.GetPath())] = append(a.supersededVersions[string(version.GetPath())], version)
 	}
+	a.isOmittedPath, a.isRefusedRemoval, a.isChangedRelink, a.isClaimed = map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}
 	a.syncs.SetLimit(1)
 	if a.record, err = l.loadRecord(); err == nil {
 		err = a.finishTransfer(a.applyStream())
@@ -187,6 +189,12 @@ type applier struct {
 	unlinkedFiles []*os.File
 	// statusesBeforeAppend has the files with several hard links to which this transfer has appended.
 	statusesBeforeAppend map[fileIdentity]fs.FileInfo
+	// isOmittedPath has the local paths whose removal or update is left to a later transfer, and isRefusedRemoval those with a warning.
+	isOmittedPath, isRefusedRemoval map[string]bool
+	// These are the results of findChangedRelinks and findClaims.
+	isChangedRelink, isClaimed map[string]bool
+	// attributeKeys become part of outputRecord.appliedChanges once the transfer is complete.
+	attributeKeys []uint64
 	// keepsInputs is set if the record could not be saved.
 	keepsInputs bool
 	// unsyncedPaths has the local paths whose entries or attributes changed since the last syncChanges.
@@ -226,6 +234,9 @@ func (a *applier) applyStream() error {
 	for _, note := range a.changes.Notes {
 		a.appendWarning(note)
 	}
+	if conflict := a.record.unreportedConflict; conflict != "" {
+		a.addConflict(conflict)
+	}
 	a.relocateLinks()
 	if err := a.attachRoots(); err != nil {
 		return err
@@ -243,9 +254,12 @@ func (a *applier) applyStream() error {
 		return err
 	}
 	a.mergeLaterChanges()
-	a.dropProtectedRemovals()
-	a.forgetUndoneRemovals()
+	a.forgetUndoneChanges()
 	a.forgetEndedTails()
+	a.dropOmittedChanges()
+	a.dropProtectedRemovals()
+	a.findChangedRelinks()
+	a.findClaims()
 	if err := a.recordIntent(); err != nil {
 		return err
 	}
@@ -269,13 +283,24 @@ func (a *applier) applyStream() error {
 	if err := a.installStagedEntries(); err != nil {
 		return err
 	}
-	if err := a.syncChanges(nil); err != nil || a.changes.DefersRemovals {
+	if err := a.syncChanges(nil); err != nil {
 		return err
 	}
 	if err := a.applyRemovals(otherRemovals); err != nil {
 		return err
 	}
+	if a.completeOutputRemovals(); !a.changes.DefersRemovals {
+		if err := a.restoreBackups(); err != nil {
+			return err
+		}
+	}
 	return a.applyUpdates()
+}
+
+// addUnwrittenPath takes the local path of the listing, not a diverted one.
+func (a *applier) addUnwrittenPath(localPath string) {
+	jobPath, _ := dirformat.ReplacePathPrefix(getJobPath(localPath), outsideDirectory, dirformat.RootsDirectory)
+	a.summary.UnwrittenPaths = append(a.summary.UnwrittenPaths, []byte(jobPath))
 }
 
 // addWarning reports a change of the job that was not applied at its path.
@@ -298,7 +323,7 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	if entry.IsOmitted {
 		return nil
 	}
-	if a.options.LaterChanges.isSuperseded(string(entry.Path)) {
+	if a.options.LaterChanges.isSuperseded(string(entry.Path)) || a.isChangedRelink[string(entry.Path)] {
 		return a.skipEntry(entry)
 	}
 	if name := string(entry.Path); a.attachedRoots[name] && dirformat.IsDirectory(entry.Mode) {
@@ -318,11 +343,14 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	a.localPaths[string(entry.Path)], a.isWritten[localPath] = localPath, true
 	a.unsyncedPaths[path.Dir(localPath)] = true
 	if dirformat.IsDirectory(entry.Mode) {
+		if localPath != string(entry.Path) {
+			a.addUnwrittenPath(string(entry.Path))
+		}
 		return a.writeDirectory(entry, localPath, existing)
 	}
 	keepsExisting := existing != nil && a.keepNewerOutput(localPath, existing)
-	if jobPath, isOutside := dirformat.ReplacePathPrefix(getJobPath(string(entry.Path)), outsideDirectory, dirformat.RootsDirectory); isOutside || keepsExisting || localPath != string(entry.Path) {
-		a.summary.UnwrittenPaths = append(a.summary.UnwrittenPaths, []byte(jobPath))
+	if strings.HasPrefix(localPath, outsideDirectory+"/") || keepsExisting || localPath != string(entry.Path) {
+		a.addUnwrittenPath(string(entry.Path))
 	}
 	if keepsExisting {
 		return a.discardContents(entry)
@@ -391,7 +419,7 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 	if err := a.lease.checkValidity(); err != nil {
 		return err
 	}
-	kind := originCreated
+	kind, key, keepsMode := originCreated, computeDirectoryKey(entry), false
 	switch {
 	case existing == nil && localPath == string(entry.Path) && a.isRestoredLink(entry):
 		if err := a.root.Symlink(string(entry.SourceSymlinkTarget), localPath); err != nil {
@@ -424,13 +452,15 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 	default:
 		if a.makeWritable(localPath, existing); a.readOrigin(localPath, existing) != originCreated {
 			kind = originExisting
-		} else {
+		} else if keepsMode = a.isModeApplied(key, entry.Mode); !keepsMode {
 			a.setGroup(localPath, entry)
 		}
 		a.removeTemporaryFiles(localPath)
 	}
 	if kind == originCreated {
-		a.finalModes[localPath], a.finalTimes[localPath] = a.getDirectoryMode(entry, existing), entry.ModificationTime
+		if a.finalTimes[localPath] = entry.ModificationTime; !keepsMode {
+			a.finalModes[localPath], a.attributeKeys = a.getDirectoryMode(entry, existing), append(a.attributeKeys, key)
+		}
 	}
 	if entry.IsRestoredInput {
 		kind = originExisting

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -189,7 +190,7 @@ func (t appendTarget) writeMissingPart(record *appendRecord, tail *io.SectionRea
 		_, writeErr := t.checkPath()
 		if err := t.lease.runLongCall(func() error {
 			if writeErr == nil {
-				length, writeErr = t.file.Write(data)
+				length, writeErr = t.writeReserved(data)
 			}
 			return t.file.Sync()
 		}); err != nil {
@@ -217,10 +218,6 @@ func (t appendTarget) announceWrite(record appendRecord, length int64, endHash u
 	if err != nil {
 		return err
 	}
-	// A full disk would otherwise cut a line. Not every file system can reserve space.
-	if err := unix.Fallocate(int(t.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, size, length); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
-		return err
-	}
 	pending := record.extendRun(size, length, endHash)
 	pending.isComplete, pending.syncedLength = false, pending.runLength-length
 	if err := t.lease.checkValidity(); err != nil {
@@ -230,6 +227,18 @@ func (t appendTarget) announceWrite(record appendRecord, length int64, endHash u
 		return err
 	}
 	return t.lease.checkValidity()
+}
+
+// writeReserved first reserves the space, if the file system can, because a full disk would cut a line.
+func (t appendTarget) writeReserved(data []byte) (int, error) {
+	size, err := t.file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return 0, err
+	}
+	if err := unix.Fallocate(int(t.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, size, int64(len(data))); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return 0, os.NewSyscallError("fallocate", err)
+	}
+	return t.file.Write(data)
 }
 
 // extendRun returns the record after length further bytes of the tail have been written at offset.

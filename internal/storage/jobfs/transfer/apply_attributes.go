@@ -102,7 +102,7 @@ func (a *applier) listReversions() (reversions []*jobfspb.Record_Update) {
 	}
 	for name, updates := range earlierUpdates {
 		info := a.statWithoutLinks(name)
-		if info != nil && slices.ContainsFunc(updates, func(update *jobfspb.Record_Update) bool { return fs.FileMode(update.Mode).Perm() == info.Mode().Perm() }) {
+		if info != nil && !a.isOmittedPath[name] && slices.ContainsFunc(updates, func(update *jobfspb.Record_Update) bool { return fs.FileMode(update.Mode).Perm() == info.Mode().Perm() }) {
 			input := updates[0].Input
 			reversions = append(reversions, &jobfspb.Record_Update{Input: input, Mode: input.Mode, GroupId: input.GroupId, ModificationTime: input.ModificationTime})
 		}
@@ -111,8 +111,14 @@ func (a *applier) listReversions() (reversions []*jobfspb.Record_Update) {
 }
 
 func (a *applier) applyUpdates() error {
+	listed := slices.DeleteFunc(slices.Clone(a.changes.Updates), func(update *jobfspb.Record_Update) bool {
+		return !dirformat.IsDirectory(update.Mode) && a.record.appliedChanges[computeUpdateKey(update)]
+	})
+	for _, update := range listed {
+		a.attributeKeys = append(a.attributeKeys, computeUpdateKey(update))
+	}
 	// All are examined first, because an update also changes the other hard links of its file.
-	updates := slices.DeleteFunc(append(a.listReversions(), a.changes.Updates...), func(update *jobfspb.Record_Update) bool {
+	updates := slices.DeleteFunc(append(a.listReversions(), listed...), func(update *jobfspb.Record_Update) bool {
 		localPath := string(update.Input.Path)
 		info := a.statWithoutLinks(localPath)
 		return info == nil || !info.IsDir() && (!info.Mode().IsRegular() || a.isWritten[localPath]) || !a.isUnchangedInput(update.Input, localPath, info)
@@ -137,6 +143,9 @@ func (a *applier) applyUpdate(update *jobfspb.Record_Update) error {
 	for _, applied := range append(slices.Clone(a.record.updates[localPath]), update) {
 		setsMode, setsTime = setsMode || applied.Mode != input.Mode, setsTime || applied.ModificationTime != input.ModificationTime
 		setsGroup = setsGroup || changesGroup(applied)
+	}
+	if a.isModeApplied(computeUpdateKey(update), update.Mode) {
+		setsMode, setsGroup = false, false
 	}
 	if setsGroup {
 		changed := &jobfspb.Entry{Path: input.Path, Mode: update.Mode, GroupId: update.GroupId}

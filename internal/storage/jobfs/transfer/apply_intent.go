@@ -28,8 +28,11 @@ func (a *applier) recordIntent() error {
 	if err := a.lease.registerDirectories(directories...); err != nil {
 		return err
 	}
-	if err := a.markInterruptedAppends(); err != nil || a.options.IsFinal {
+	if err := a.markInterruptedAppends(); err != nil {
 		return err
+	}
+	if a.options.IsFinal {
+		return a.recordClaims()
 	}
 	for _, entry := range a.changes.Entries {
 		if !entry.IsOmitted {
@@ -100,6 +103,10 @@ func (a *applier) completeRecord(isComplete bool) {
 	}
 	if isComplete {
 		clear(a.record.appends)
+		a.record.unreportedConflict = ""
+		for _, key := range a.attributeKeys {
+			a.record.appliedChanges[key] = true
+		}
 	}
 	_ = a.lease.saveRecord(a.record) // The record of recordIntent stays otherwise.
 }

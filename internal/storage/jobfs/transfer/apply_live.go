@@ -36,7 +36,15 @@ const conflictPrefix = dirformat.ConflictPrefix
 func IsConflict(warning string) bool { return dirformat.IsConflict(warning) }
 
 // addConflict puts the first conflict before all other warnings, of which the job's record keeps only a few.
+// It saves that one, because the repetition of a failed transfer finds the job's own version at the path.
 func (a *applier) addConflict(message string) {
+	if a.record.unreportedConflict == "" {
+		a.record.unreportedConflict = strings.ToValidUTF8(message, "?")
+		_ = a.lease.saveRecord(a.record) // Without it, only a failure of this transfer hides the conflict.
+	}
+	if slices.Contains(a.summary.Warnings, conflictPrefix+message) {
+		return
+	}
 	if slices.ContainsFunc(a.summary.Warnings, IsConflict) {
 		a.appendWarning(conflictPrefix + message)
 	} else {

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
@@ -22,6 +22,7 @@ type removal struct {
 	// input is nil for the output of an earlier transfer.
 	input            *jobfspb.Entry
 	hasReplacedInput bool
+	isDirectory      bool
 }
 
 // statWithoutLinks returns nil if localPath does not exist or is below a symbolic link.
@@ -56,7 +57,11 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 	for _, input := range a.changes.Removals {
 		isRemoved[string(input.Path)] = true
 	}
+	mayRemove := a.selectRemovableOutput()
 	removals := slices.DeleteFunc(a.findObsoleteRootOutput(modes), func(obsolete removal) bool {
+		if !mayRemove(obsolete) {
+			return true
+		}
 		// The user has moved a published file away and back.
 		if len(a.supersededVersions[getJobPath(obsolete.localPath)]) > 0 {
 			if info := a.statWithoutLinks(obsolete.localPath); info != nil && a.isSupersededVersion(obsolete.localPath, info) {
@@ -71,7 +76,7 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 		return mustStay
 	})
 	for _, input := range a.changes.Removals {
-		if !a.record.appliedRemovals[computeRemovalKey(input)] {
+		if !a.record.appliedChanges[computeRemovalKey(input)] {
 			removals = append(removals, removal{localPath: string(input.Path), input: input})
 		}
 	}
@@ -87,11 +92,37 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 		}
 		if listedPath == candidate.localPath || !dirformat.IsDirectory(modes[listedPath]) {
 			conflicts = append(conflicts, candidate)
-		} else {
+		} else if !a.changes.DefersRemovals || candidate.input != nil || a.isInLiveBase(candidate.localPath) {
 			others = append(others, candidate)
 		}
 	}
 	return conflicts, others
+}
+
+// selectRemovableOutput returns a function that takes a result of findObsoleteOutput. In a live base, a mark permits a removal but
+// does not cause one, because anyone may have put a marked file there. The names that only transfers create are exempt.
+func (a *applier) selectRemovableOutput() func(obsolete removal) bool {
+	removals, isOmittedEntry := map[string]*jobfspb.Entry{}, map[string]bool{}
+	for _, entry := range a.changes.OutputRemovals {
+		if !a.record.appliedChanges[computeOutputRemovalKey(entry)] {
+			removals[string(entry.Path)] = entry
+		}
+	}
+	for _, entry := range a.changes.Entries {
+		isOmittedEntry[string(entry.Path)] = entry.IsOmitted
+	}
+	return func(obsolete removal) bool {
+		name := obsolete.localPath
+		switch entry := removals[name]; {
+		case a.isOmittedPath[name]:
+			return false
+		case entry != nil:
+			return entry.Mode == 0 || dirformat.IsDirectory(entry.Mode) != obsolete.isDirectory
+		case strings.Contains(name, divertedSuffix):
+			return !isOmittedEntry[strings.ReplaceAll(name, divertedSuffix, "")]
+		}
+		return !a.isInLiveBase(name) || pathname.IsWithin("/"+name, "/"+dirformat.SavedHomeDirectory) && !path.IsAbs(name)
+	}
 }
 
 // findObsoleteOutput appends the earlier output at and below localPath that modes does not list with
@@ -112,7 +143,7 @@ func (a *applier) findObsoleteOutput(removals []removal, localPath string, modes
 	if mode, isListed := modes[localPath]; !kind.isOutput() || isListed && info.IsDir() == dirformat.IsDirectory(mode) {
 		return removals
 	}
-	return append(removals, removal{localPath: localPath, hasReplacedInput: kind == originReplacedInput})
+	return append(removals, removal{localPath: localPath, hasReplacedInput: kind == originReplacedInput, isDirectory: info.IsDir()})
 }
 
 func (a *applier) applyRemovals(removals []removal) error {
@@ -122,27 +153,28 @@ func (a *applier) applyRemovals(removals []removal) error {
 		if err := a.applyRemoval(candidate); err != nil {
 			return fmt.Errorf("remove %q: %w", candidate.localPath, err)
 		}
-		if candidate.input != nil && a.warningCount == warningCount {
-			a.record.appliedRemovals[computeRemovalKey(candidate.input)] = true
+		if a.warningCount > warningCount {
+			a.isRefusedRemoval[candidate.localPath] = true
+		} else if candidate.input != nil {
+			a.record.appliedChanges[computeRemovalKey(candidate.input)] = true
 		}
 	}
 	return nil
 }
 
-// computeRemovalKey tells an input from a later one that a live base has at the same path.
-func computeRemovalKey(input *jobfspb.Entry) uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "%x %x %s", input.FirstChangeTime, input.ModificationTime, input.Path))
-}
-
-// forgetUndoneRemovals precedes the saving of the record, because the transfer may bring those inputs back.
-func (a *applier) forgetUndoneRemovals() {
-	applied := a.record.appliedRemovals
-	a.record.appliedRemovals = map[uint64]bool{}
-	for _, input := range a.changes.Removals {
-		if key := computeRemovalKey(input); applied[key] {
-			a.record.appliedRemovals[key] = true
+// completeOutputRemovals follows the last applyRemovals.
+func (a *applier) completeOutputRemovals() {
+	for _, entry := range a.changes.OutputRemovals {
+		if name := string(entry.Path); !a.isRefusedRemoval[name] && !a.isOmittedPath[name] {
+			a.record.appliedChanges[computeOutputRemovalKey(entry)] = true
 		}
 	}
+}
+
+// refuseRemoval reports that the version that the job removed is still at localPath.
+func (a *applier) refuseRemoval(localPath, format string) {
+	a.addWarning(fmt.Sprintf(format, localPath))
+	a.addUnwrittenPath(localPath)
 }
 
 func (a *applier) applyRemoval(candidate removal) error {
@@ -154,7 +186,9 @@ func (a *applier) applyRemoval(candidate removal) error {
 	case info == nil || candidate.input != nil && a.root.isBelowLink(localPath):
 		// The job saw a directory in place of the link, so "rm -r link" removed the contents too.
 		if _, err := os.Lstat(a.root.getHostPath(localPath)); err == nil && !a.isBelowOwnLink(localPath) {
-			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it is below a symbolic link", localPath))
+			a.refuseRemoval(localPath, "kept %q, which the job removed, because it is below a symbolic link")
+		} else if err != nil {
+			a.reportLostClaim(localPath)
 		}
 		return nil
 	case candidate.input == nil && (!a.readOrigin(localPath, info).isOutput() || a.keepNewerOutput(localPath, info)):
@@ -165,23 +199,25 @@ func (a *applier) applyRemoval(candidate removal) error {
 		}
 		return nil
 	case !a.lease.isFenced() && !a.options.IsFinal:
-		a.addWarning(fmt.Sprintf("kept %q, which the job removed, because the output directory admits no lease", localPath))
+		a.refuseRemoval(localPath, "kept %q, which the job removed, because the output directory admits no lease")
 		return nil
 	case candidate.input != nil && a.keepsInputs:
-		a.addWarning(fmt.Sprintf("kept %q, which the job removed, because a resume could not restore it", localPath))
+		a.refuseRemoval(localPath, "kept %q, which the job removed, because a resume could not restore it")
 		return nil
 	}
 	if parent, err := a.root.Lstat(path.Dir(localPath)); err == nil {
 		a.makeWritable(path.Dir(localPath), parent)
 	}
 	if a.isUnwritable(path.Dir(localPath)) || a.isProtectedByStickyBit(localPath, info) {
-		a.addWarning(fmt.Sprintf("kept %q, which the job removed, because the user may not remove it", localPath))
+		a.refuseRemoval(localPath, "kept %q, which the job removed, because the user may not remove it")
 		return nil
 	}
 	err := a.removeVersion(localPath, info)
-	if errors.Is(err, unix.ENOTEMPTY) {
+	if errors.Is(err, fs.ErrNotExist) && a.statWithoutLinks(localPath) == nil {
+		a.reportLostClaim(localPath)
+	} else if errors.Is(err, unix.ENOTEMPTY) {
 		if candidate.input != nil {
-			a.addWarning(fmt.Sprintf("kept the directory %q, which the job removed, because it is not empty", localPath))
+			a.refuseRemoval(localPath, "kept the directory %q, which the job removed, because it is not empty")
 		}
 		return nil
 	}
@@ -189,6 +225,7 @@ func (a *applier) applyRemoval(candidate removal) error {
 		a.summary.RemovedCount++
 		a.unsyncedPaths[path.Dir(localPath)] = true
 		delete(a.unsyncedPaths, localPath)
+		delete(a.isClaimed, localPath)
 		delete(a.finalModes, localPath)
 		a.record.marks[localPath] = slices.DeleteFunc(a.record.marks[localPath], func(mark *jobfspb.OutputRecord_Mark) bool { return isMarkOf(mark, info) })
 	}

@@ -84,11 +84,11 @@ func (a *applier) mayReplace(entry *jobfspb.Entry, localPath string, existing fs
 
 // replaceWithBackup makes the backup as a hard link if it can, so that only the fenced rename changes localPath.
 func (a *applier) replaceWithBackup(temporaryPath, localPath string, expected fs.FileInfo) error {
-	if a.createBackup(localPath, localPath, a.root.createHardLink) == nil {
-		return a.replaceVersion(temporaryPath, localPath, expected)
-	}
+	isLinked := a.createBackup(localPath, localPath, a.root.createHardLink) == nil
 	if err := a.lease.checkValidity(); err != nil {
 		return err
+	} else if isLinked {
+		return a.replaceVersion(temporaryPath, localPath, expected)
 	}
 	if err := ignoreAbsence(a.createBackup(localPath, localPath, a.root.renameExclusively)); err != nil {
 		return err
@@ -163,6 +163,8 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 			continue
 		case err != nil && !errors.Is(err, fs.ErrExist):
 			return err
+		}
+		switch a.recordBackup(localPath, backupPath); {
 		case a.isInOutputOnlyDirectory(localPath):
 			a.appendWarning(fmt.Sprintf("the job replaced %q in an output-only directory; the existing version is now %q", localPath, backupPath))
 		case a.isInLiveBase(localPath) && !a.isStagedLog(localPath):
@@ -179,6 +181,9 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 // isOwnVersion reports whether existing is the job's earlier output, or an input that it may overwrite.
 func (a *applier) isOwnVersion(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) bool {
 	input := entry.ReplacedInput
+	if entry.FollowsRemoval && input != nil && a.record.appliedChanges[computeRemovalKey(input)] {
+		input = nil // Someone has put it back, and the job has not seen it since.
+	}
 	return !existing.IsDir() && (a.readOrigin(localPath, existing).isOutput() ||
 		input != nil && !input.HasChangedUnderLock && !a.keepsInputs && !a.isProtectedInput(input) && !a.isProtectedOutput(input, localPath, existing) && a.isUnchangedInput(input, localPath, existing))
 }

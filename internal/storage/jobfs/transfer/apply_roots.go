@@ -97,6 +97,10 @@ func (a *applier) attachRoots() error {
 			}
 		}
 	}
+	// These can concern only a root that has been written.
+	for _, removal := range a.changes.OutputRemovals {
+		findOwner(removal, true)
+	}
 	a.convertListing(func(jobPath string) string {
 		truePath := dirformat.GetTruePath("", jobPath)
 		if root, isOwned := owners[jobPath]; isOwned && a.attachedRoots[root.Path] {
@@ -170,7 +174,7 @@ func (a *applier) convertListing(getLocalPath func(jobPath string) string) {
 	if isNeeded[outsideDirectory] && !a.summary.IsPartial {
 		a.appendWarning(fmt.Sprintf("what the job wrote outside its working directory is in %q", outsideDirectory))
 	}
-	for _, input := range a.changes.Removals {
+	for _, input := range slices.Concat(a.changes.Removals, a.changes.OutputRemovals) {
 		convert(&input.Path)
 	}
 	for _, update := range a.changes.Updates {

@@ -58,6 +58,7 @@ func (a *applier) dropProtectedRemovals() {
 			return false
 		}
 		name := string(input.Path)
+		a.addUnwrittenPath(name)
 		if directory := FindOutputOnlyDirectory(a.options.OutputOnlyPaths, name); !isReported[directory] {
 			isReported[directory] = true
 			a.appendWarning(fmt.Sprintf("kept the existing files that the job removed from the output-only directory %q, such as %q", directory, name))

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -29,17 +30,19 @@ const (
 
 // outputRecord is a jobfspb.OutputRecord, indexed by path.
 type outputRecord struct {
-	displacedInputs   map[string]*jobfspb.Entry
-	marks             map[string][]*jobfspb.OutputRecord_Mark
-	updates           map[string][]*jobfspb.Record_Update
-	followedLinks     map[string]*jobfspb.Entry
-	writtenRoots      map[string]bool
-	originals         map[string]bool
-	appliedRemovals   map[uint64]bool
-	appends           map[string]*jobfspb.OutputRecord_Mark
-	tails             map[string]*jobfspb.OutputRecord_Tail
-	publishedLogs     map[string]*jobfspb.Entry
-	followedMoveCount int
+	displacedInputs    map[string]*jobfspb.Entry
+	marks              map[string][]*jobfspb.OutputRecord_Mark
+	updates            map[string][]*jobfspb.Record_Update
+	followedLinks      map[string]*jobfspb.Entry
+	writtenRoots       map[string]bool
+	originals          map[string]bool
+	appliedChanges     map[uint64]bool
+	appends            map[string]*jobfspb.OutputRecord_Mark
+	tails              map[string]*jobfspb.OutputRecord_Tail
+	publishedLogs      map[string]*jobfspb.Entry
+	backups            map[string]string
+	followedMoveCount  int
+	unreportedConflict string
 	// fileNames are the files that the record was read from or saved to.
 	fileNames []string
 	// saved is the encoding of what the directory has.
@@ -62,8 +65,8 @@ func (l *Lease) ListDisplacedInputs() (paths [][]byte, err error) {
 func (l *Lease) loadRecord() (*outputRecord, error) {
 	r := &outputRecord{
 		displacedInputs: map[string]*jobfspb.Entry{}, followedLinks: map[string]*jobfspb.Entry{}, writtenRoots: map[string]bool{}, originals: map[string]bool{},
-		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{}, appliedRemovals: map[uint64]bool{},
-		appends: map[string]*jobfspb.OutputRecord_Mark{}, publishedLogs: map[string]*jobfspb.Entry{}, tails: map[string]*jobfspb.OutputRecord_Tail{},
+		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{}, appliedChanges: map[uint64]bool{},
+		appends: map[string]*jobfspb.OutputRecord_Mark{}, publishedLogs: map[string]*jobfspb.Entry{}, tails: map[string]*jobfspb.OutputRecord_Tail{}, backups: map[string]string{},
 	}
 	fileName := recordFilePrefix + l.jobKey
 	names := slices.DeleteFunc(l.root.listNames("."), func(name string) bool { return !strings.HasPrefix(name, fileName+"-") })
@@ -127,7 +130,7 @@ func (r *outputRecord) mergeSaved(saved *jobfspb.OutputRecord) {
 		r.originals[string(name)] = true
 	}
 	for _, key := range saved.AppliedRemovals {
-		r.appliedRemovals[key] = true
+		r.appliedChanges[key] = true
 	}
 	for _, mark := range saved.Marks {
 		name := string(mark.GetVersion().GetPath())
@@ -137,6 +140,10 @@ func (r *outputRecord) mergeSaved(saved *jobfspb.OutputRecord) {
 		if name := mark.GetVersion().GetPath(); isValidLocalPath(name) {
 			r.appends[string(name)] = mark
 		}
+	}
+	r.unreportedConflict = cmp.Or(r.unreportedConflict, saved.UnreportedConflict)
+	for _, backup := range saved.Backups {
+		r.backups[string(backup.LocalPath)] = string(backup.BackupPath)
 	}
 	for _, tail := range saved.Tails {
 		r.tails[string(tail.LocalPath)] = tail
@@ -149,7 +156,7 @@ func (r *outputRecord) mergeSaved(saved *jobfspb.OutputRecord) {
 }
 
 func (r *outputRecord) addDisplacedInput(input *jobfspb.Entry) {
-	r.displacedInputs[string(input.Path)] = &jobfspb.Entry{Path: input.Path, SourceSymlinkTarget: input.SourceSymlinkTarget}
+	r.displacedInputs[string(input.Path)] = &jobfspb.Entry{Path: input.Path, SourceSymlinkTarget: input.SourceSymlinkTarget, ModificationTime: input.ModificationTime}
 }
 
 func (r *outputRecord) addUpdate(update *jobfspb.Record_Update) {
@@ -160,7 +167,7 @@ func (r *outputRecord) addUpdate(update *jobfspb.Record_Update) {
 }
 
 func (r *outputRecord) encode() ([]byte, error) {
-	saved := &jobfspb.OutputRecord{AppliedRemovals: slices.Sorted(maps.Keys(r.appliedRemovals)), FollowedMoveCount: uint32(r.followedMoveCount)}
+	saved := &jobfspb.OutputRecord{AppliedRemovals: slices.Sorted(maps.Keys(r.appliedChanges)), FollowedMoveCount: uint32(r.followedMoveCount)}
 	for _, name := range slices.Sorted(maps.Keys(r.displacedInputs)) {
 		saved.DisplacedInputs = append(saved.DisplacedInputs, r.displacedInputs[name])
 	}
@@ -169,6 +176,10 @@ func (r *outputRecord) encode() ([]byte, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.appends)) {
 		saved.Appends = append(saved.Appends, r.appends[name])
+	}
+	saved.UnreportedConflict = r.unreportedConflict
+	for _, name := range slices.Sorted(maps.Keys(r.backups)) {
+		saved.Backups = append(saved.Backups, &jobfspb.OutputRecord_Backup{LocalPath: []byte(name), BackupPath: []byte(r.backups[name])})
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.tails)) {
 		saved.Tails = append(saved.Tails, r.tails[name])

@@ -49,8 +49,10 @@ type Listing struct {
 	// A directory precedes its contents in Entries, and follows them in Removals.
 	Entries  []*jobfspb.Entry
 	Removals []*jobfspb.Entry
-	Updates  []*jobfspb.Record_Update
-	Warnings []string
+	// OutputRemovals has the entries of jobfspb.Record_OutputRemoval.
+	OutputRemovals []*jobfspb.Entry
+	Updates        []*jobfspb.Record_Update
+	Warnings       []string
 	// These are the fields of jobfspb.Record_Header.
 	IsOrdered, DefersRemovals bool
 	// Notes are warnings that leave the output complete.
@@ -125,6 +127,9 @@ func (l *Listing) encode() []*jobfspb.Record {
 	}
 	for _, entry := range l.Removals {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Removal{Removal: entry}})
+	}
+	for _, entry := range l.OutputRemovals {
+		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_OutputRemoval{OutputRemoval: entry}})
 	}
 	for _, update := range l.Updates {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Update_{Update: update}})
@@ -237,6 +242,8 @@ func (l *Listing) addRecord(record *jobfspb.Record) error {
 		entry, l.Entries = kind.Entry, append(l.Entries, kind.Entry)
 	case *jobfspb.Record_Removal:
 		entry, l.Removals = kind.Removal, append(l.Removals, kind.Removal)
+	case *jobfspb.Record_OutputRemoval:
+		entry, l.OutputRemovals = kind.OutputRemoval, append(l.OutputRemovals, kind.OutputRemoval)
 	case *jobfspb.Record_Update_:
 		entry, l.Updates = kind.Update.GetInput(), append(l.Updates, kind.Update)
 	}
