@@ -5,9 +5,9 @@ nothing.
 
 Cause: The conflict was only in the writer's memory.
 
-Fix: The first conflict is saved in the record before the replacement, and stays until a transfer completes. A crash between that completion and the answer to
-the leader still hides it.
+Fix: A conflict is saved in the record before the replacement, and each transfer of an ended job reports it again. The final one deletes the record, so a crash
+between that and its answer to the leader still hides the conflict.
 
 Test: test/regression/files/writer-crash-hides-conflict, `TestRepeatedTransferReportsTheSameConflicts`.
 
-Cost: One save of the record in a transfer with a conflict.
+Cost: One save of the record for each of the first 10 conflicts.

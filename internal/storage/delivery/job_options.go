@@ -38,6 +38,7 @@ func BuildApplyOptions(job *gangpb.Job, directory string) transfer.ApplyOptions 
 		WorkingDirectory: filepath.Clean(job.GetSpec().GetWorkingDirectory()),
 		SubmitTime:       job.GetSubmitTime().AsTime(),
 		IsFinal:          job.GetState() == gangpb.JobState_JOB_STATE_SUCCEEDED,
+		HasEnded:         job.GetState().IsFinal(),
 		IsOwner:          int(job.GetOwner().GetUid()) == os.Geteuid() && int(job.GetOwner().GetGid()) == os.Getegid(),
 	}
 	if isSameDirectory(directory, cmp.Or(job.GetSpec().GetOutputDirectory(), job.GetSpec().GetWorkingDirectory())) {

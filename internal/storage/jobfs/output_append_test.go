@@ -31,7 +31,7 @@ func (j *TestJob) writeLiveOutputWithSteps(directory string, additions Additions
 	var stream bytes.Buffer
 	Check(ExportChangesWith(j.server.ctx, j.MergeImages(), additions, &stream, Must(lease.ListDisplacedInputs())...))
 	isStarted = true
-	return lease.ApplyChanges(j.server.ctx, &stream, transfer.ApplyOptions{WorkingDirectory: directory, HasLiveWorkingDirectory: true})
+	return lease.ApplyChanges(j.server.ctx, &stream, transfer.ApplyOptions{WorkingDirectory: directory, HasLiveWorkingDirectory: true, HasEnded: additions.Publication == nil})
 }
 
 // failAtStep is writeLiveOutputWithSteps with a writer that loses its lease at stepIndex. It reports whether the transfer had that many steps.

@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
+	"github.com/gang-cluster/gang/internal/storage/sparse/sparsetest"
 )
 
 func (j *publishingJob) runAndPublish(script string) {
@@ -82,9 +84,13 @@ func TestInputThatIsMovedToAPrivatePathStays(t *testing.T) {
 	expected["replaced"], expected["replaced.replaced"] = `644 "new"`, expected["replaced"]
 	roots, j := []transfer.Root{{Path: home, HasLiveBase: true}}, StartJob(t, t.TempDir())
 	j.Stop()
-	j.Image = PackAndImport(t.TempDir(), transfer.PackOptions{Roots: roots, HomeDirectory: home})
+	var stream bytes.Buffer
+	Check(transfer.PackInput(t.Context(), t.TempDir(), &stream, transfer.PackOptions{Roots: roots, HomeDirectory: home}))
+	writer := sparsetest.NewWriter(nil)
+	Check(ImportInput(t.Context(), &stream, writer, 0))
+	j.Image = writer.Finish()
 	j.StartServer()
-	j.runAndCheckpoint(t, "cd -P "+dirformat.RootsDirectory+home+"; mv file .file; mv tree .cache; mv replaced .old; printf new >replaced; mv temporary .new; rm .new")
+	j.runAndCheckpoint(t, strings.ReplaceAll("mv ~/file ~/.file; mv ~/tree ~/.cache; mv ~/replaced ~/.old; printf new >~/replaced; mv ~/temporary ~/.new; rm ~/.new", "~", dirformat.RootsDirectory+home))
 	summary := Must(ApplyWithLease(j.MergeImages(), t.TempDir(), transfer.ApplyOptions{Roots: roots, IsFinal: true}, nil))
 	ExpectTree(t, home, expected)
 	ExpectEqual(t, fmt.Sprintf("the warnings %q name the three moves", summary.Warnings), strings.Count(fmt.Sprint(summary.Warnings), "which the job moved to"), 3)

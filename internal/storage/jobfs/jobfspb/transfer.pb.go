@@ -342,12 +342,11 @@ type OutputRecord struct {
 	Appends []*OutputRecord_Mark `protobuf:"bytes,31,rep,name=appends,proto3" json:"appends,omitempty"`
 	Tails   []*OutputRecord_Tail `protobuf:"bytes,32,rep,name=tails,proto3" json:"tails,omitempty"`
 	// The key of the job's lease. Empty in the records of earlier releases.
-	JobKey  string                 `protobuf:"bytes,33,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
-	Backups []*OutputRecord_Backup `protobuf:"bytes,34,rep,name=backups,proto3" json:"backups,omitempty"`
-	// The first conflict of a transfer that has not completed.
-	UnreportedConflict string `protobuf:"bytes,35,opt,name=unreported_conflict,json=unreportedConflict,proto3" json:"unreported_conflict,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	JobKey        string                   `protobuf:"bytes,33,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	Backups       []*OutputRecord_Backup   `protobuf:"bytes,34,rep,name=backups,proto3" json:"backups,omitempty"`
+	Conflicts     []*OutputRecord_Conflict `protobuf:"bytes,35,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutputRecord) Reset() {
@@ -471,11 +470,11 @@ func (x *OutputRecord) GetBackups() []*OutputRecord_Backup {
 	return nil
 }
 
-func (x *OutputRecord) GetUnreportedConflict() string {
+func (x *OutputRecord) GetConflicts() []*OutputRecord_Conflict {
 	if x != nil {
-		return x.UnreportedConflict
+		return x.Conflicts
 	}
-	return ""
+	return nil
 }
 
 type Record_Header struct {
@@ -821,6 +820,59 @@ func (x *OutputRecord_Backup) GetBackupPath() []byte {
 	return nil
 }
 
+// Conflict is reported again at the job's end, unless the user has removed its backup. Not every conflict has one.
+type OutputRecord_Conflict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Message       string                 `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
+	BackupPath    []byte                 `protobuf:"bytes,2,opt,name=backup_path,json=backupPath,proto3" json:"backup_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputRecord_Conflict) Reset() {
+	*x = OutputRecord_Conflict{}
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputRecord_Conflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputRecord_Conflict) ProtoMessage() {}
+
+func (x *OutputRecord_Conflict) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputRecord_Conflict.ProtoReflect.Descriptor instead.
+func (*OutputRecord_Conflict) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP(), []int{1, 3}
+}
+
+func (x *OutputRecord_Conflict) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *OutputRecord_Conflict) GetBackupPath() []byte {
+	if x != nil {
+		return x.BackupPath
+	}
+	return nil
+}
+
 var File_internal_storage_jobfs_jobfspb_transfer_proto protoreflect.FileDescriptor
 
 const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
@@ -865,7 +917,7 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x06R\aversionB\v\n" +
 	"\t_group_idB\x06\n" +
-	"\x04kind\"\xbb\a\n" +
+	"\x04kind\"\x92\b\n" +
 	"\fOutputRecord\x12.\n" +
 	"\x13followed_move_count\x183 \x01(\rR\x11followedMoveCount\x128\n" +
 	"\x0epublished_logs\x184 \x03(\v2\x11.gang.jobfs.EntryR\rpublishedLogs\x12<\n" +
@@ -879,8 +931,8 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\aappends\x18\x1f \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\aappends\x123\n" +
 	"\x05tails\x18  \x03(\v2\x1d.gang.jobfs.OutputRecord.TailR\x05tails\x12\x17\n" +
 	"\ajob_key\x18! \x01(\tR\x06jobKey\x129\n" +
-	"\abackups\x18\" \x03(\v2\x1f.gang.jobfs.OutputRecord.BackupR\abackups\x12/\n" +
-	"\x13unreported_conflict\x18# \x01(\tR\x12unreportedConflict\x1aK\n" +
+	"\abackups\x18\" \x03(\v2\x1f.gang.jobfs.OutputRecord.BackupR\abackups\x12?\n" +
+	"\tconflicts\x18# \x03(\v2!.gang.jobfs.OutputRecord.ConflictR\tconflicts\x1aK\n" +
 	"\x04Mark\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\aversion\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x1ag\n" +
@@ -893,6 +945,10 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\x06Backup\x12\x1d\n" +
 	"\n" +
 	"local_path\x18\x01 \x01(\fR\tlocalPath\x12\x1f\n" +
+	"\vbackup_path\x18\x02 \x01(\fR\n" +
+	"backupPath\x1aE\n" +
+	"\bConflict\x12\x18\n" +
+	"\amessage\x18\x01 \x01(\tR\amessage\x12\x1f\n" +
 	"\vbackup_path\x18\x02 \x01(\fR\n" +
 	"backupPathB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
 
@@ -908,42 +964,44 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP() []byte {
 	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescData
 }
 
-var file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_storage_jobfs_jobfspb_transfer_proto_goTypes = []any{
-	(*Record)(nil),              // 0: gang.jobfs.Record
-	(*OutputRecord)(nil),        // 1: gang.jobfs.OutputRecord
-	(*Record_Header)(nil),       // 2: gang.jobfs.Record.Header
-	(*Record_Update)(nil),       // 3: gang.jobfs.Record.Update
-	(*OutputRecord_Mark)(nil),   // 4: gang.jobfs.OutputRecord.Mark
-	(*OutputRecord_Tail)(nil),   // 5: gang.jobfs.OutputRecord.Tail
-	(*OutputRecord_Backup)(nil), // 6: gang.jobfs.OutputRecord.Backup
-	(*Entry)(nil),               // 7: gang.jobfs.Entry
-	(*DirectoryMove)(nil),       // 8: gang.jobfs.DirectoryMove
+	(*Record)(nil),                // 0: gang.jobfs.Record
+	(*OutputRecord)(nil),          // 1: gang.jobfs.OutputRecord
+	(*Record_Header)(nil),         // 2: gang.jobfs.Record.Header
+	(*Record_Update)(nil),         // 3: gang.jobfs.Record.Update
+	(*OutputRecord_Mark)(nil),     // 4: gang.jobfs.OutputRecord.Mark
+	(*OutputRecord_Tail)(nil),     // 5: gang.jobfs.OutputRecord.Tail
+	(*OutputRecord_Backup)(nil),   // 6: gang.jobfs.OutputRecord.Backup
+	(*OutputRecord_Conflict)(nil), // 7: gang.jobfs.OutputRecord.Conflict
+	(*Entry)(nil),                 // 8: gang.jobfs.Entry
+	(*DirectoryMove)(nil),         // 9: gang.jobfs.DirectoryMove
 }
 var file_internal_storage_jobfs_jobfspb_transfer_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Record.header:type_name -> gang.jobfs.Record.Header
-	7,  // 1: gang.jobfs.Record.entry:type_name -> gang.jobfs.Entry
-	7,  // 2: gang.jobfs.Record.removal:type_name -> gang.jobfs.Entry
+	8,  // 1: gang.jobfs.Record.entry:type_name -> gang.jobfs.Entry
+	8,  // 2: gang.jobfs.Record.removal:type_name -> gang.jobfs.Entry
 	3,  // 3: gang.jobfs.Record.update:type_name -> gang.jobfs.Record.Update
-	7,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
-	7,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
-	8,  // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
-	7,  // 7: gang.jobfs.Record.output_removal:type_name -> gang.jobfs.Entry
-	7,  // 8: gang.jobfs.OutputRecord.published_logs:type_name -> gang.jobfs.Entry
-	7,  // 9: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
+	8,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
+	8,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
+	9,  // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
+	8,  // 7: gang.jobfs.Record.output_removal:type_name -> gang.jobfs.Entry
+	8,  // 8: gang.jobfs.OutputRecord.published_logs:type_name -> gang.jobfs.Entry
+	8,  // 9: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
 	4,  // 10: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
 	3,  // 11: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
-	7,  // 12: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
+	8,  // 12: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
 	4,  // 13: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
 	5,  // 14: gang.jobfs.OutputRecord.tails:type_name -> gang.jobfs.OutputRecord.Tail
 	6,  // 15: gang.jobfs.OutputRecord.backups:type_name -> gang.jobfs.OutputRecord.Backup
-	7,  // 16: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
-	7,  // 17: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 16: gang.jobfs.OutputRecord.conflicts:type_name -> gang.jobfs.OutputRecord.Conflict
+	8,  // 17: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
+	8,  // 18: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_transfer_proto_init() }
@@ -976,7 +1034,7 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

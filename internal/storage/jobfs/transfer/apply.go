@@ -108,6 +108,8 @@ type ApplyOptions struct {
 	SubmitTime time.Time
 	// IsFinal means that the job cannot continue, so no later transfer undoes this one.
 	IsFinal bool
+	// HasEnded means that the job is not running, so this is no publication.
+	HasEnded bool
 	// IsOwner means that this process has the job's user and group ID, so files may keep their set-ID bits.
 	IsOwner      bool
 	LaterChanges LaterChanges
@@ -234,9 +236,6 @@ func (a *applier) applyStream() error {
 	for _, note := range a.changes.Notes {
 		a.appendWarning(note)
 	}
-	if conflict := a.record.unreportedConflict; conflict != "" {
-		a.addConflict(conflict)
-	}
 	a.relocateLinks()
 	if err := a.attachRoots(); err != nil {
 		return err
@@ -253,6 +252,7 @@ func (a *applier) applyStream() error {
 	if err := a.followDirectoryMoves(); err != nil {
 		return err
 	}
+	a.repeatConflicts()
 	a.mergeLaterChanges()
 	a.forgetUndoneChanges()
 	a.forgetEndedTails()

@@ -137,7 +137,7 @@ func (t appendTarget) alignTail(entry *jobfspb.Entry, tail *io.SectionReader, in
 }
 
 func (t appendTarget) addRollbackConflict() {
-	t.addConflict(fmt.Sprintf("%q still has what the job appended before it was rolled back, because others have appended since", t.localPath))
+	t.addConflict(fmt.Sprintf("%q still has what the job appended before it was rolled back, because others have appended since", t.localPath), "")
 }
 
 func (t appendTarget) appendTail(entry *jobfspb.Entry, tail *io.SectionReader, inode uint64) (err error) {

@@ -65,6 +65,6 @@ func (a *applier) recordClaims() error {
 func (a *applier) reportLostClaim(localPath string) {
 	if a.isClaimed[localPath] {
 		delete(a.isClaimed, localPath)
-		a.addConflict(fmt.Sprintf("the job renamed %q, which someone else has also renamed or removed", localPath))
+		a.addConflict(fmt.Sprintf("the job renamed %q, which someone else has also renamed or removed", localPath), "")
 	}
 }

@@ -103,7 +103,6 @@ func (a *applier) completeRecord(isComplete bool) {
 	}
 	if isComplete {
 		clear(a.record.appends)
-		a.record.unreportedConflict = ""
 		for _, key := range a.attributeKeys {
 			a.record.appliedChanges[key] = true
 		}

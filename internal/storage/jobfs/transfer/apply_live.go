@@ -35,13 +35,33 @@ const conflictPrefix = dirformat.ConflictPrefix
 // IsConflict reports whether a warning says that the job and someone else have both changed a path of a live base, which is an error.
 func IsConflict(warning string) bool { return dirformat.IsConflict(warning) }
 
-// addConflict puts the first conflict before all other warnings, of which the job's record keeps only a few.
-// It saves that one, because the repetition of a failed transfer finds the job's own version at the path.
-func (a *applier) addConflict(message string) {
-	if a.record.unreportedConflict == "" {
-		a.record.unreportedConflict = strings.ToValidUTF8(message, "?")
-		_ = a.lease.saveRecord(a.record) // Without it, only a failure of this transfer hides the conflict.
+// maxSavedConflictCount bounds the saves of the record for conflicts.
+const maxSavedConflictCount = 10
+
+// addConflict saves the conflict too, because no later transfer finds it: not the repetition of this one, nor that after a resume. backupPath may be "".
+func (a *applier) addConflict(message, backupPath string) {
+	isSaved := slices.ContainsFunc(a.record.conflicts, func(conflict *jobfspb.OutputRecord_Conflict) bool { return conflict.Message == message })
+	if !isSaved && len(a.record.conflicts) < maxSavedConflictCount {
+		a.record.conflicts = append(a.record.conflicts, &jobfspb.OutputRecord_Conflict{Message: message, BackupPath: []byte(backupPath)})
+		_ = a.lease.saveRecord(a.record) // This transfer still reports it.
 	}
+	a.reportConflict(message)
+}
+
+// repeatConflicts reports those of earlier transfers once the job has ended.
+func (a *applier) repeatConflicts() {
+	a.record.conflicts = slices.DeleteFunc(a.record.conflicts, func(conflict *jobfspb.OutputRecord_Conflict) bool {
+		return len(conflict.BackupPath) > 0 && a.statWithoutLinks(string(conflict.BackupPath)) == nil
+	})
+	for _, conflict := range a.record.conflicts {
+		if a.options.HasEnded {
+			a.reportConflict(conflict.Message)
+		}
+	}
+}
+
+// reportConflict puts the first conflict before all other warnings, of which the job's record keeps only a few.
+func (a *applier) reportConflict(message string) {
 	if slices.Contains(a.summary.Warnings, conflictPrefix+message) {
 		return
 	}

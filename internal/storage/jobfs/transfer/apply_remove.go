@@ -165,7 +165,7 @@ func (a *applier) applyRemovals(removals []removal) error {
 // completeOutputRemovals follows the last applyRemovals.
 func (a *applier) completeOutputRemovals() {
 	for _, entry := range a.changes.OutputRemovals {
-		if name := string(entry.Path); !a.isRefusedRemoval[name] && !a.isOmittedPath[name] {
+		if !a.isRefusedRemoval[string(entry.Path)] && !a.isOmittedPath[string(entry.Path)] {
 			a.record.appliedChanges[computeOutputRemovalKey(entry)] = true
 		}
 	}

@@ -168,7 +168,7 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 		case a.isInOutputOnlyDirectory(localPath):
 			a.appendWarning(fmt.Sprintf("the job replaced %q in an output-only directory; the existing version is now %q", localPath, backupPath))
 		case a.isInLiveBase(localPath) && !a.isStagedLog(localPath):
-			a.addConflict(fmt.Sprintf("the job did not start from the existing version of %q, which changed while the job ran; that version is now %q", localPath, backupPath))
+			a.addConflict(fmt.Sprintf("the job did not start from the existing version of %q, which changed while the job ran; that version is now %q", localPath, backupPath), backupPath)
 		case !a.options.KeepsOutputBefore.IsZero():
 			a.appendWarning(fmt.Sprintf("the existing version of %q may be the result of another job; that version is now %q", localPath, backupPath))
 		default:
@@ -184,7 +184,7 @@ func (a *applier) isOwnVersion(entry *jobfspb.Entry, localPath string, existing 
 	if entry.FollowsRemoval && input != nil && a.record.appliedChanges[computeRemovalKey(input)] {
 		input = nil // Someone has put it back, and the job has not seen it since.
 	}
-	return !existing.IsDir() && (a.readOrigin(localPath, existing).isOutput() ||
+	return !existing.IsDir() && !a.hasProtectedBeginning(localPath, existing) && (a.readOrigin(localPath, existing).isOutput() ||
 		input != nil && !input.HasChangedUnderLock && !a.keepsInputs && !a.isProtectedInput(input) && !a.isProtectedOutput(input, localPath, existing) && a.isUnchangedInput(input, localPath, existing))
 }
 

@@ -2,8 +2,12 @@ package transfer
 
 import (
 	"fmt"
+	"io/fs"
+	"maps"
 	"path"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
@@ -50,14 +54,30 @@ func (a *applier) isProtectedInput(input *jobfspb.Entry) bool {
 	return !input.IsInherited && a.isInOutputOnlyDirectory(string(input.Path))
 }
 
+// hasProtectedBeginning reports whether localPath is in an output-only directory, and a job has appended to what it had before.
+// An append makes no backup, so the file still has the only copy of that.
+func (a *applier) hasProtectedBeginning(localPath string, info fs.FileInfo) bool {
+	if info == nil || !info.Mode().IsRegular() || !a.isInOutputOnlyDirectory(localPath) {
+		return false
+	}
+	file, err := a.root.OpenFile(localPath, unix.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	target := appendTarget{a, file, localPath}
+	own, _ := target.loadRecord(getStatus(info).Ino)
+	return slices.ContainsFunc(append(slices.Collect(maps.Values(target.listRecordAttributes())), own), func(record appendRecord) bool { return record.runOffset > 0 })
+}
+
 // dropProtectedRemovals takes the removals of those inputs out of the listing.
 func (a *applier) dropProtectedRemovals() {
 	isReported := map[string]bool{}
 	a.changes.Removals = slices.DeleteFunc(a.changes.Removals, func(input *jobfspb.Entry) bool {
-		if !a.isProtectedInput(input) {
+		name := string(input.Path)
+		if !a.isProtectedInput(input) && (!a.isInOutputOnlyDirectory(name) || !a.hasProtectedBeginning(name, a.statWithoutLinks(name))) {
 			return false
 		}
-		name := string(input.Path)
 		a.addUnwrittenPath(name)
 		if directory := FindOutputOnlyDirectory(a.options.OutputOnlyPaths, name); !isReported[directory] {
 			isReported[directory] = true

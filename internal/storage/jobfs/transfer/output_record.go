@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -30,19 +29,19 @@ const (
 
 // outputRecord is a jobfspb.OutputRecord, indexed by path.
 type outputRecord struct {
-	displacedInputs    map[string]*jobfspb.Entry
-	marks              map[string][]*jobfspb.OutputRecord_Mark
-	updates            map[string][]*jobfspb.Record_Update
-	followedLinks      map[string]*jobfspb.Entry
-	writtenRoots       map[string]bool
-	originals          map[string]bool
-	appliedChanges     map[uint64]bool
-	appends            map[string]*jobfspb.OutputRecord_Mark
-	tails              map[string]*jobfspb.OutputRecord_Tail
-	publishedLogs      map[string]*jobfspb.Entry
-	backups            map[string]string
-	followedMoveCount  int
-	unreportedConflict string
+	displacedInputs   map[string]*jobfspb.Entry
+	marks             map[string][]*jobfspb.OutputRecord_Mark
+	updates           map[string][]*jobfspb.Record_Update
+	followedLinks     map[string]*jobfspb.Entry
+	writtenRoots      map[string]bool
+	originals         map[string]bool
+	appliedChanges    map[uint64]bool
+	appends           map[string]*jobfspb.OutputRecord_Mark
+	tails             map[string]*jobfspb.OutputRecord_Tail
+	publishedLogs     map[string]*jobfspb.Entry
+	backups           map[string]string
+	followedMoveCount int
+	conflicts         []*jobfspb.OutputRecord_Conflict
 	// fileNames are the files that the record was read from or saved to.
 	fileNames []string
 	// saved is the encoding of what the directory has.
@@ -141,7 +140,7 @@ func (r *outputRecord) mergeSaved(saved *jobfspb.OutputRecord) {
 			r.appends[string(name)] = mark
 		}
 	}
-	r.unreportedConflict = cmp.Or(r.unreportedConflict, saved.UnreportedConflict)
+	r.conflicts = append(r.conflicts, saved.Conflicts...)
 	for _, backup := range saved.Backups {
 		r.backups[string(backup.LocalPath)] = string(backup.BackupPath)
 	}
@@ -177,7 +176,7 @@ func (r *outputRecord) encode() ([]byte, error) {
 	for _, name := range slices.Sorted(maps.Keys(r.appends)) {
 		saved.Appends = append(saved.Appends, r.appends[name])
 	}
-	saved.UnreportedConflict = r.unreportedConflict
+	saved.Conflicts = r.conflicts
 	for _, name := range slices.Sorted(maps.Keys(r.backups)) {
 		saved.Backups = append(saved.Backups, &jobfspb.OutputRecord_Backup{LocalPath: []byte(name), BackupPath: []byte(r.backups[name])})
 	}

@@ -81,7 +81,7 @@ func (l *Lease) restrictSharedRecord(saved *jobfspb.OutputRecord) {
 	saved.Marks, saved.Appends = slices.DeleteFunc(saved.Marks, isProtectedMark), slices.DeleteFunc(saved.Appends, isProtectedMark)
 	saved.Originals = slices.DeleteFunc(saved.Originals, func(localPath []byte) bool { return !l.isExposedPath(localPath) })
 	saved.Updates, saved.FollowedLinks, saved.PublishedLogs, saved.Tails = nil, nil, nil, nil
-	saved.Backups, saved.UnreportedConflict = nil, ""
+	saved.Backups, saved.Conflicts = nil, nil
 }
 
 // isExposedPath reports whether each directory from the output directory to localPath has the same writers as the former.
