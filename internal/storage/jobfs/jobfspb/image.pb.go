@@ -1680,6 +1680,8 @@ type Entry struct {
 	FollowsRemoval bool `protobuf:"varint,142,opt,name=follows_removal,json=followsRemoval,proto3" json:"follows_removal,omitempty"`
 	// For an output: it was published before, and is listed only to join it with its other hard links. It is skipped if its path has changed.
 	IsRelinked bool `protobuf:"varint,143,opt,name=is_relinked,json=isRelinked,proto3" json:"is_relinked,omitempty"`
+	// For an entry of an ordered stream: when it last became complete at its path. A directory with is_renamed got that path with contents.
+	Sequence uint64 `protobuf:"varint,144,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// For an input that comes from a live base: the job had read another version under a lock that it still held at its first change.
 	HasChangedUnderLock bool `protobuf:"varint,130,opt,name=has_changed_under_lock,json=hasChangedUnderLock,proto3" json:"has_changed_under_lock,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1994,6 +1996,13 @@ func (x *Entry) GetIsRelinked() bool {
 		return x.IsRelinked
 	}
 	return false
+}
+
+func (x *Entry) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 func (x *Entry) GetHasChangedUnderLock() bool {
@@ -2432,7 +2441,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vis_appended\x18\x05 \x01(\bR\n" +
 	"isAppended\x12#\n" +
-	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\xcf\f\n" +
+	"\rupdated_times\x18\x06 \x03(\x10R\fupdatedTimes\"\xec\f\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -2479,7 +2488,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\frenamed_path\x18\x8d\x01 \x01(\fR\vrenamedPath\x12(\n" +
 	"\x0ffollows_removal\x18\x8e\x01 \x01(\bR\x0efollowsRemoval\x12 \n" +
 	"\vis_relinked\x18\x8f\x01 \x01(\bR\n" +
-	"isRelinked\x124\n" +
+	"isRelinked\x12\x1b\n" +
+	"\bsequence\x18\x90\x01 \x01(\x04R\bsequence\x124\n" +
 	"\x16has_changed_under_lock\x18\x82\x01 \x01(\bR\x13hasChangedUnderLockB\v\n" +
 	"\t_group_idB\x10\n" +
 	"\x0e_append_offset\"\x9d\x02\n" +

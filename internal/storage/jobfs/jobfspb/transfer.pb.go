@@ -334,7 +334,7 @@ type OutputRecord struct {
 	FollowedLinks []*Entry `protobuf:"bytes,4,rep,name=followed_links,json=followedLinks,proto3" json:"followed_links,omitempty"`
 	// The roots in which output was written. Local paths in them are absolute.
 	WrittenRoots [][]byte `protobuf:"bytes,5,rep,name=written_roots,json=writtenRoots,proto3" json:"written_roots,omitempty"`
-	// Identify the removals and the changes of attributes that are complete. What others have done to their paths since stays.
+	// Identify the removals, the changes of attributes and the newest publication's files that are complete. What others have done to their paths since stays.
 	AppliedRemovals []uint64 `protobuf:"fixed64,6,rep,packed,name=applied_removals,json=appliedRemovals,proto3" json:"applied_removals,omitempty"`
 	// The local paths of the hard links that dirformat.GetOriginalName describes.
 	Originals [][]byte `protobuf:"bytes,30,rep,name=originals,proto3" json:"originals,omitempty"`
@@ -477,6 +477,51 @@ func (x *OutputRecord) GetConflicts() []*OutputRecord_Conflict {
 	return nil
 }
 
+// InstallIntent lists the temporary names that a transfer is about to rename into place.
+type InstallIntent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*InstallIntent_Item  `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallIntent) Reset() {
+	*x = InstallIntent{}
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallIntent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallIntent) ProtoMessage() {}
+
+func (x *InstallIntent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallIntent.ProtoReflect.Descriptor instead.
+func (*InstallIntent) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *InstallIntent) GetItems() []*InstallIntent_Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 type Record_Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -496,7 +541,7 @@ type Record_Header struct {
 
 func (x *Record_Header) Reset() {
 	*x = Record_Header{}
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +553,7 @@ func (x *Record_Header) String() string {
 func (*Record_Header) ProtoMessage() {}
 
 func (x *Record_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +626,7 @@ type Record_Update struct {
 
 func (x *Record_Update) Reset() {
 	*x = Record_Update{}
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +638,7 @@ func (x *Record_Update) String() string {
 func (*Record_Update) ProtoMessage() {}
 
 func (x *Record_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +700,7 @@ type OutputRecord_Mark struct {
 
 func (x *OutputRecord_Mark) Reset() {
 	*x = OutputRecord_Mark{}
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[4]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +712,7 @@ func (x *OutputRecord_Mark) String() string {
 func (*OutputRecord_Mark) ProtoMessage() {}
 
 func (x *OutputRecord_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[4]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +756,7 @@ type OutputRecord_Tail struct {
 
 func (x *OutputRecord_Tail) Reset() {
 	*x = OutputRecord_Tail{}
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +768,7 @@ func (x *OutputRecord_Tail) String() string {
 func (*OutputRecord_Tail) ProtoMessage() {}
 
 func (x *OutputRecord_Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +823,7 @@ type OutputRecord_Backup struct {
 
 func (x *OutputRecord_Backup) Reset() {
 	*x = OutputRecord_Backup{}
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +835,7 @@ func (x *OutputRecord_Backup) String() string {
 func (*OutputRecord_Backup) ProtoMessage() {}
 
 func (x *OutputRecord_Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +876,7 @@ type OutputRecord_Conflict struct {
 
 func (x *OutputRecord_Conflict) Reset() {
 	*x = OutputRecord_Conflict{}
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +888,7 @@ func (x *OutputRecord_Conflict) String() string {
 func (*OutputRecord_Conflict) ProtoMessage() {}
 
 func (x *OutputRecord_Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,6 +914,76 @@ func (x *OutputRecord_Conflict) GetMessage() string {
 func (x *OutputRecord_Conflict) GetBackupPath() []byte {
 	if x != nil {
 		return x.BackupPath
+	}
+	return nil
+}
+
+type InstallIntent_Item struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A local path, with the inode number and link count that it has until then.
+	TemporaryPath []byte `protobuf:"bytes,1,opt,name=temporary_path,json=temporaryPath,proto3" json:"temporary_path,omitempty"`
+	Inode         uint64 `protobuf:"fixed64,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	LinkCount     uint64 `protobuf:"varint,3,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
+	// What OutputRecord.applied_removals gets once it is in place.
+	Keys          []uint64 `protobuf:"fixed64,4,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallIntent_Item) Reset() {
+	*x = InstallIntent_Item{}
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallIntent_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallIntent_Item) ProtoMessage() {}
+
+func (x *InstallIntent_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallIntent_Item.ProtoReflect.Descriptor instead.
+func (*InstallIntent_Item) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *InstallIntent_Item) GetTemporaryPath() []byte {
+	if x != nil {
+		return x.TemporaryPath
+	}
+	return nil
+}
+
+func (x *InstallIntent_Item) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *InstallIntent_Item) GetLinkCount() uint64 {
+	if x != nil {
+		return x.LinkCount
+	}
+	return 0
+}
+
+func (x *InstallIntent_Item) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -950,7 +1065,15 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\bConflict\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x1f\n" +
 	"\vbackup_path\x18\x02 \x01(\fR\n" +
-	"backupPathB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
+	"backupPath\"\xbd\x01\n" +
+	"\rInstallIntent\x124\n" +
+	"\x05items\x18\x01 \x03(\v2\x1e.gang.jobfs.InstallIntent.ItemR\x05items\x1av\n" +
+	"\x04Item\x12%\n" +
+	"\x0etemporary_path\x18\x01 \x01(\fR\rtemporaryPath\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12\x1d\n" +
+	"\n" +
+	"link_count\x18\x03 \x01(\x04R\tlinkCount\x12\x12\n" +
+	"\x04keys\x18\x04 \x03(\x06R\x04keysB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
 
 var (
 	file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescOnce sync.Once
@@ -964,44 +1087,47 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescGZIP() []byte {
 	return file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescData
 }
 
-var file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_storage_jobfs_jobfspb_transfer_proto_goTypes = []any{
 	(*Record)(nil),                // 0: gang.jobfs.Record
 	(*OutputRecord)(nil),          // 1: gang.jobfs.OutputRecord
-	(*Record_Header)(nil),         // 2: gang.jobfs.Record.Header
-	(*Record_Update)(nil),         // 3: gang.jobfs.Record.Update
-	(*OutputRecord_Mark)(nil),     // 4: gang.jobfs.OutputRecord.Mark
-	(*OutputRecord_Tail)(nil),     // 5: gang.jobfs.OutputRecord.Tail
-	(*OutputRecord_Backup)(nil),   // 6: gang.jobfs.OutputRecord.Backup
-	(*OutputRecord_Conflict)(nil), // 7: gang.jobfs.OutputRecord.Conflict
-	(*Entry)(nil),                 // 8: gang.jobfs.Entry
-	(*DirectoryMove)(nil),         // 9: gang.jobfs.DirectoryMove
+	(*InstallIntent)(nil),         // 2: gang.jobfs.InstallIntent
+	(*Record_Header)(nil),         // 3: gang.jobfs.Record.Header
+	(*Record_Update)(nil),         // 4: gang.jobfs.Record.Update
+	(*OutputRecord_Mark)(nil),     // 5: gang.jobfs.OutputRecord.Mark
+	(*OutputRecord_Tail)(nil),     // 6: gang.jobfs.OutputRecord.Tail
+	(*OutputRecord_Backup)(nil),   // 7: gang.jobfs.OutputRecord.Backup
+	(*OutputRecord_Conflict)(nil), // 8: gang.jobfs.OutputRecord.Conflict
+	(*InstallIntent_Item)(nil),    // 9: gang.jobfs.InstallIntent.Item
+	(*Entry)(nil),                 // 10: gang.jobfs.Entry
+	(*DirectoryMove)(nil),         // 11: gang.jobfs.DirectoryMove
 }
 var file_internal_storage_jobfs_jobfspb_transfer_proto_depIdxs = []int32{
-	2,  // 0: gang.jobfs.Record.header:type_name -> gang.jobfs.Record.Header
-	8,  // 1: gang.jobfs.Record.entry:type_name -> gang.jobfs.Entry
-	8,  // 2: gang.jobfs.Record.removal:type_name -> gang.jobfs.Entry
-	3,  // 3: gang.jobfs.Record.update:type_name -> gang.jobfs.Record.Update
-	8,  // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
-	8,  // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
-	9,  // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
-	8,  // 7: gang.jobfs.Record.output_removal:type_name -> gang.jobfs.Entry
-	8,  // 8: gang.jobfs.OutputRecord.published_logs:type_name -> gang.jobfs.Entry
-	8,  // 9: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
-	4,  // 10: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
-	3,  // 11: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
-	8,  // 12: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
-	4,  // 13: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
-	5,  // 14: gang.jobfs.OutputRecord.tails:type_name -> gang.jobfs.OutputRecord.Tail
-	6,  // 15: gang.jobfs.OutputRecord.backups:type_name -> gang.jobfs.OutputRecord.Backup
-	7,  // 16: gang.jobfs.OutputRecord.conflicts:type_name -> gang.jobfs.OutputRecord.Conflict
-	8,  // 17: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
-	8,  // 18: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 0: gang.jobfs.Record.header:type_name -> gang.jobfs.Record.Header
+	10, // 1: gang.jobfs.Record.entry:type_name -> gang.jobfs.Entry
+	10, // 2: gang.jobfs.Record.removal:type_name -> gang.jobfs.Entry
+	4,  // 3: gang.jobfs.Record.update:type_name -> gang.jobfs.Record.Update
+	10, // 4: gang.jobfs.Record.newer_version:type_name -> gang.jobfs.Entry
+	10, // 5: gang.jobfs.Record.superseded:type_name -> gang.jobfs.Entry
+	11, // 6: gang.jobfs.Record.directory_move:type_name -> gang.jobfs.DirectoryMove
+	10, // 7: gang.jobfs.Record.output_removal:type_name -> gang.jobfs.Entry
+	10, // 8: gang.jobfs.OutputRecord.published_logs:type_name -> gang.jobfs.Entry
+	10, // 9: gang.jobfs.OutputRecord.displaced_inputs:type_name -> gang.jobfs.Entry
+	5,  // 10: gang.jobfs.OutputRecord.marks:type_name -> gang.jobfs.OutputRecord.Mark
+	4,  // 11: gang.jobfs.OutputRecord.updates:type_name -> gang.jobfs.Record.Update
+	10, // 12: gang.jobfs.OutputRecord.followed_links:type_name -> gang.jobfs.Entry
+	5,  // 13: gang.jobfs.OutputRecord.appends:type_name -> gang.jobfs.OutputRecord.Mark
+	6,  // 14: gang.jobfs.OutputRecord.tails:type_name -> gang.jobfs.OutputRecord.Tail
+	7,  // 15: gang.jobfs.OutputRecord.backups:type_name -> gang.jobfs.OutputRecord.Backup
+	8,  // 16: gang.jobfs.OutputRecord.conflicts:type_name -> gang.jobfs.OutputRecord.Conflict
+	9,  // 17: gang.jobfs.InstallIntent.items:type_name -> gang.jobfs.InstallIntent.Item
+	10, // 18: gang.jobfs.Record.Update.input:type_name -> gang.jobfs.Entry
+	10, // 19: gang.jobfs.OutputRecord.Mark.version:type_name -> gang.jobfs.Entry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_transfer_proto_init() }
@@ -1026,15 +1152,15 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_init() {
 		(*Record_DirectoryMove)(nil),
 		(*Record_OutputRemoval)(nil),
 	}
-	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
