@@ -134,6 +134,7 @@ func TestLaunchers(t *testing.T) {
 		"StreamsArriveWhole":        checkStreams,
 		"StepsWaitForSlots":         checkOverlap,
 		"SignalsReachTasks":         checkSignals,
+		"SignalsReachEachProcess":   checkDetachedProcesses,
 		"SignalsReachTheirTarget":   checkSignalTargets,
 		"FailuresAreReported":       checkFailures,
 		"ResumePrecedesACrash":      checkResumeAfterCrash,
@@ -215,6 +216,33 @@ timeout 1h srun bash task third & wait_for_tasks third; echo ready; wait
 	for _, name := range []string{"restart-0", "restart-1"} {
 		if contents, err := os.ReadFile(filepath.Join(job.directory, name)); string(contents) != "saved\n" {
 			t.Errorf("%s has %q (error: %v), expected that its task handled SIGTERM", name, contents, err)
+		}
+	}
+}
+
+// checkDetachedProcesses runs models in other process groups and sessions, below wrappers that SIGTERM ends at once.
+func checkDetachedProcesses(t *testing.T, cluster *testcluster.Cluster) {
+	job := startScript(t, cluster, `cat >model <<'END'
+import signal, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+open("started-" + sys.argv[1], "w").close()
+signal.sigwait([signal.SIGTERM])
+time.sleep(2)
+print(len(signal.sigpending()), "more signals", file=open("restart-" + sys.argv[1], "w"))
+END
+timeout 1h python3 model script-timeout &
+setsid python3 model script-setsid >/dev/null 2>&1 &
+srun --overlap -n 1 timeout 1h python3 model task-timeout &
+srun --overlap -n 1 -w rank-1 sh -c 'python3 model task-wrapper >/dev/null 2>&1; true' &
+srun --overlap -n 1 -w rank-1 sh -c 'setsid python3 model task-setsid >/dev/null 2>&1; true' &
+until [ "$(ls | grep -c ^started)" = 5 ]; do sleep 0.05; done; echo ready; wait
+`, "-n", "2")
+	job.waitForOutput("ready\n")
+	job.runCommand("cancel")
+	job.Wait()
+	for _, name := range []string{"script-timeout", "script-setsid", "task-timeout", "task-wrapper", "task-setsid"} {
+		if contents, err := os.ReadFile(filepath.Join(job.directory, "restart-"+name)); string(contents) != "0 more signals\n" {
+			t.Errorf("restart-%s has %q (error: %v), expected that its model handled one SIGTERM", name, contents, err)
 		}
 	}
 }

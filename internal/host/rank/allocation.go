@@ -53,7 +53,7 @@ func (r *Rank) describeAllocation() step.Allocation {
 	spec := r.getSpec()
 	return step.Allocation{
 		Layout:    slots.Layout{SlotCount: spec.CountRanks(), SlotsPerNode: spec.GetVMSize(), CPUsPerSlot: max(int(spec.CpusPerRank), 1)},
-		JobNumber: r.group.config.Job.Number, JobName: spec.Name,
+		JobNumber: r.group.config.Job.Number, JobName: spec.Name, IsFromSrun: spec.GetSlurm().GetIsFromSrun(),
 		NetworkSettings: slices.DeleteFunc(slices.Clone(spec.Environment), func(entry string) bool {
 			name, _, _ := strings.Cut(entry, "=")
 			return !mpienv.SelectsNetwork(name)
@@ -76,33 +76,26 @@ func (r *Rank) buildServerCommand(m *member) sandbox.Command {
 	return command
 }
 
-// signalSlot reaches the tasks through their launchers if target is all processes, so that none gets the signal twice.
-func (r *Rank) signalSlot(machine *vm.VM, m *member, signal syscall.Signal, target gangpb.SignalTarget) {
-	serverPID := int(r.ListPIDs()[uint32(m.rank)])
-	if serverPID == 0 {
-		return
-	}
-	processes := step.ListSlotProcesses(serverPID)
-	var pids, groupIDs []int
-	switch {
-	case target == gangpb.SignalTarget_SIGNAL_TARGET_SCRIPT:
-		pids = processes.Script
-	case target == gangpb.SignalTarget_SIGNAL_TARGET_STEPS:
-		groupIDs = processes.Tasks
-	case step.IsForwarded(signal):
-		if pids = processes.DetachedLaunchers; m.rank == 0 {
-			r.signalMember(machine, m, signal)
+// signalSlots sends signal to the processes of the VM that target selects.
+func (r *Rank) signalSlots(machine *vm.VM, signal syscall.Signal, target gangpb.SignalTarget) {
+	all := machine.ListProcesses()
+	var pids []int
+	for _, serverPID := range r.ListPIDs() {
+		switch {
+		case serverPID == 0:
+		case target == gangpb.SignalTarget_SIGNAL_TARGET_SCRIPT:
+			for _, pid := range step.ListSlotProcesses(int(serverPID)).Script {
+				_ = syscall.Kill(pid, signal) // It may have exited.
+			}
+		case target == gangpb.SignalTarget_SIGNAL_TARGET_STEPS:
+			for _, taskPID := range step.ListSlotProcesses(int(serverPID)).Tasks {
+				pids = append(pids, step.ListTaskProcesses(taskPID, all)...)
+			}
+		default:
+			pids = all // A server precedes its tasks, so it knows why they exit.
 		}
-	default:
-		groupIDs = processes.Tasks
-		r.signalMember(machine, m, signal)
 	}
-	for _, id := range groupIDs {
-		pids = append(pids, -id)
-	}
-	for _, pid := range pids {
-		_ = syscall.Kill(pid, signal) // It may have exited.
-	}
+	step.SignalProcesses(pids, signal)
 }
 
 // findProgramPID returns the host PID of rank 0's program, which in an allocation is the script.

@@ -265,12 +265,12 @@ func (r *Rank) SignalTarget(signal syscall.Signal, target gangpb.SignalTarget) {
 	if machine == nil {
 		return
 	}
+	if r.getSpec().RunsOnce {
+		r.signalSlots(machine, signal, target)
+		return
+	}
 	for _, m := range r.members {
-		if r.getSpec().RunsOnce {
-			r.signalSlot(machine, m, signal, target)
-		} else {
-			r.signalMember(machine, m, signal)
-		}
+		r.signalMember(machine, m, signal)
 	}
 }
 

@@ -43,6 +43,8 @@ type Allocation struct {
 	slots.Layout
 	JobNumber uint64
 	JobName   string
+	// IsFromSrun is set if the script is only the srun that has submitted the job.
+	IsFromSrun bool
 	// NetworkSettings are the job's variables for which mpienv.SelectsNetwork is true.
 	NetworkSettings []string
 }

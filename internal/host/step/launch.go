@@ -21,8 +21,8 @@ import (
 // failureDelay lets the other tasks print their own errors and exit after one has failed.
 const failureDelay = 500 * time.Millisecond
 
-// forwardedSignals go from a launcher to its tasks.
-var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGALRM, syscall.SIGXCPU}
+// maxQueuedSignalCount bounds the signals that wait in a launcher or for a task.
+const maxQueuedSignalCount = 1024
 
 // launch is one call of a launcher.
 type launch struct {
@@ -32,15 +32,18 @@ type launch struct {
 	caller     launcher.Caller
 	attributes processAttributes
 	streams    [3]*os.File
-	signals    <-chan os.Signal
+	// signals includes notices, also those of the ignoredSignals that the launcher has inherited.
+	signals        <-chan os.Signal
+	ignoredSignals map[syscall.Signal]bool
 }
 
 func runLauncher(allocation Allocation, name string, dialect launcher.Dialect, arguments []string) (exitCode int, err error) {
-	signals := make(chan os.Signal, len(forwardedSignals))
+	signals, ignoredSignals := make(chan os.Signal, maxQueuedSignalCount), map[syscall.Signal]bool{}
 	for _, number := range forwardedSignals {
-		if !signal.Ignored(number) {
+		if ignoredSignals[number] = signal.Ignored(number); !ignoredSignals[number] {
 			signal.Notify(signals, number)
 		}
+		signal.Notify(signals, getNotice(number))
 	}
 	directory, err := os.Getwd()
 	if err != nil {
@@ -49,7 +52,7 @@ func runLauncher(allocation Allocation, name string, dialect launcher.Dialect, a
 	l := &launch{
 		name: name, allocation: allocation, attributes: readInheritedAttributes(),
 		caller:  launcher.Caller{Layout: allocation.Layout, Directory: directory, Environment: os.Environ(), ReadFile: os.ReadFile},
-		streams: [3]*os.File{os.Stdin, os.Stdout, os.Stderr}, signals: signals,
+		streams: [3]*os.File{os.Stdin, os.Stdout, os.Stderr}, signals: signals, ignoredSignals: ignoredSignals,
 	}
 	return l.run(dialect, arguments)
 }
@@ -85,12 +88,16 @@ func (l *launch) run(dialect launcher.Dialect, arguments []string) (exitCode int
 	var lease leaseReply
 	granted := make(chan error, 1)
 	go func() { granted <- errors.Join(conn.send(leaseRequest{step.Request}), conn.receive(&lease)) }()
-	select {
-	case received := <-l.signals:
-		return signalExitCodeBase + int(received.(syscall.Signal)), nil
-	case err := <-granted:
-		if err != nil {
-			return 1, fmt.Errorf("the job's script ended before the step started: %w", err)
+	for isGranted := false; !isGranted; {
+		select {
+		case received := <-l.signals:
+			if number, _ := decodeNotice(received.(syscall.Signal)); !l.ignoredSignals[number] {
+				return signalExitCodeBase + int(number), nil
+			}
+		case err := <-granted:
+			if isGranted = true; err != nil {
+				return 1, fmt.Errorf("the job's script ended before the step started: %w", err)
+			}
 		}
 	}
 	exitCode, err = l.runStep(newPlacedStep(step, lease, l.allocation, l.caller.Environment))
@@ -188,6 +195,7 @@ func (r *runningStep) superviseTasks(timeout time.Duration) {
 	}
 	for failed, killDelay := r.failed, failureDelay; ; {
 		var number syscall.Signal
+		var isNotice bool
 		select {
 		case <-r.ctx.Done():
 			return
@@ -195,15 +203,21 @@ func (r *runningStep) superviseTasks(timeout time.Duration) {
 			failed, killDue = nil, runClock.After(r.ctx, killDelay)
 			continue
 		case received := <-r.signals:
-			number = received.(syscall.Signal)
+			number, isNotice = decodeNotice(received.(syscall.Signal))
 		case <-killDue:
 			number, killDue = syscall.SIGKILL, nil
 		case <-expired:
 			number, expired = syscall.SIGTERM, nil
 			r.fail("the step has reached its time limit of %v", timeout)
 		}
-		if number == syscall.SIGTERM || number == syscall.SIGINT {
-			killDelay = terminationTimeout
+		if isTermination(number) && killDelay != terminationTimeout {
+			// The exit of a task can overtake the notice of its signal.
+			if killDelay = terminationTimeout; killDue != nil && isNotice {
+				killDue = runClock.After(r.ctx, killDelay)
+			}
+		}
+		if isNotice {
+			continue
 		}
 		for rank := range r.conns {
 			r.send(rank, taskRequest{Signal: number})

@@ -115,6 +115,8 @@ func isInSession(pid, sessionID int) bool {
 	return err == nil && id == sessionID
 }
 
+func listAllProcesses() []int { return listProcesses(func(int) bool { return true }) }
+
 func listSessionProcesses(sessionID int) []int {
 	return listProcesses(func(pid int) bool { return isInSession(pid, sessionID) })
 }
@@ -130,13 +132,5 @@ func killProcesses(isSelected func(pid int) bool) {
 			isKilled[pid] = true
 			_ = unix.Kill(pid, unix.SIGKILL) // It may have exited.
 		}
-	}
-}
-
-// signalSession sends signal to the process group of a session's leader, and SIGKILL to its other groups too.
-func signalSession(sessionID int, signal syscall.Signal) {
-	_ = unix.Kill(-sessionID, signal) // All may have exited.
-	if signal == unix.SIGKILL {
-		killProcesses(func(pid int) bool { return isInSession(pid, sessionID) })
 	}
 }

@@ -35,7 +35,7 @@ type leaseReply struct {
 // stays silent and whose end stops the server. The end of any other connection kills its task.
 type taskRequest struct {
 	Start *taskSpec
-	// Signal goes to the task's process group. SIGKILL goes to its whole session.
+	// Signal goes to the task's session and, unless it is SIGKILL, to the descendants of that.
 	Signal syscall.Signal
 	// Input is for standard input. The next follows taskReport.NeedsInput.
 	Input     []byte
@@ -50,8 +50,17 @@ type taskSpec struct {
 	HasInput               bool
 	// KillsLeftovers ends the task's other processes after its first, instead of waiting for their streams.
 	KillsLeftovers bool
+	// SlotOutputs, if not empty, has an entry for each output stream.
+	SlotOutputs []slotOutput
 
 	StepNumber, Rank, RankCount, RanksPerNode, ApplicationIndex int
+}
+
+// slotOutput sends a stream of a task to a standard stream of its slot. With Descriptor 0, it goes to the launcher.
+type slotOutput struct {
+	Descriptor     int
+	Label          string
+	IsLineBuffered bool
 }
 
 // barrierMessage carries a pmipb.BarrierRequest or its response.

@@ -32,8 +32,13 @@ var runClock = runclock.NewFileClock(guest.GetTimingPath(0))
 
 // server starts the tasks of one slot.
 type server struct {
-	timingPath string
-	failureMu  sync.Mutex
+	timingPath  string
+	failureMu   sync.Mutex
+	termination termination
+	// flushRequests takes a channel, which is closed once the received signals are recorded.
+	flushRequests chan chan struct{}
+	// tasks has a key for each *task that has started and not ended.
+	tasks sync.Map
 	// stopped is closed when the connection from slot 0 has ended.
 	stopped  chan struct{}
 	stopOnce sync.Once
@@ -42,25 +47,24 @@ type server struct {
 // runServer returns only with an error. script is the path and the arguments of the script, in slot 0.
 func runServer(allocation Allocation, slot int, script []string) error {
 	_ = unix.Close(mpienv.PMIDescriptor) // Steps have their own PMI sockets.
-	// The job's signals are for the script, which shares this process group. The agent signals tasks directly.
+	// The job's signals reach every process, and are not meant for this one.
 	signal.Notify(make(chan os.Signal, 1))
-	terminations := make(chan os.Signal, 1)
-	signal.Notify(terminations, syscall.SIGTERM)
 
 	s := &server{timingPath: guest.GetTimingPath(slot % allocation.SlotsPerNode), stopped: make(chan struct{})}
+	s.watchTerminations()
 	if _, err := listen(getServerAddress(allocation.Layout, slot), s.serve); err != nil {
 		return fmt.Errorf("listen in slot %d: %w", slot, err)
 	}
 	var status syscall.WaitStatus
 	if slot == 0 {
 		var err error
-		if status, err = runScript(allocation.Layout, script, terminations); err != nil {
+		if status, err = s.runScript(allocation.Layout, script); err != nil {
 			return err
 		}
 	} else {
 		<-s.stopped
 	}
-	killLeftovers(allocation.Layout, slot)
+	s.killLeftovers(allocation.Layout, slot)
 	return exitWithStatus(status)
 }
 
@@ -80,7 +84,7 @@ func (s *server) serve(descriptor int) {
 }
 
 // runScript returns the script's status once the job needs its slots no longer. That stops the other servers.
-func runScript(layout slots.Layout, script []string, terminations <-chan os.Signal) (syscall.WaitStatus, error) {
+func (s *server) runScript(layout slots.Layout, script []string) (syscall.WaitStatus, error) {
 	leases := &leaseServer{table: slots.NewTable(layout)}
 	if _, err := listen(getNodeAddress(0, leasePort), leases.serve); err != nil {
 		return 0, fmt.Errorf("listen for steps: %w", err)
@@ -100,8 +104,9 @@ func runScript(layout slots.Layout, script []string, terminations <-chan os.Sign
 		return syscall.WaitStatus(getStartExitCode(err) << 8), nil
 	}
 	status := waitForProcess(pid)
+	s.flushTerminations()
 	for stopwatch := runClock.StartStopwatch(); len(listSessionProcesses(os.Getpid())) > 1 || leases.hasSteps(); time.Sleep(pollInterval) {
-		if elapsed := stopwatch.GetElapsed(); elapsed > terminationTimeout || elapsed > leftoverTimeout && len(terminations) == 0 {
+		if stopwatch.GetElapsed() > leftoverTimeout && !s.termination.isActive() {
 			fmt.Fprintln(os.Stderr, "gang: warning: the script left background processes, which were killed; end it with `wait` to let them finish")
 			break
 		}
@@ -130,13 +135,18 @@ func connectServers(layout slots.Layout) ([]*connection, error) {
 }
 
 // killLeftovers kills the processes of this VM other than the init, the main process and the servers, as Slurm does at the end of a job.
-func killLeftovers(layout slots.Layout, slot int) {
+// It first waits for those that may be handling SIGTERM.
+func (s *server) killLeftovers(layout slots.Layout, slot int) {
 	firstKeptPID, lastKeptPID := os.Getpid(), os.Getpid()
 	if layout.SlotsPerNode > 1 {
 		firstKeptPID = os.Getpid() - sandbox.GetMemberPID(0, slot%layout.SlotsPerNode)
 		lastKeptPID = sandbox.GetMemberPID(firstKeptPID, layout.CountNodeSlots(slot/layout.SlotsPerNode)-1)
 	}
-	killProcesses(func(pid int) bool { return pid != 1 && (pid < firstKeptPID || pid > lastKeptPID) })
+	isLeftover := func(pid int) bool { return pid != 1 && (pid < firstKeptPID || pid > lastKeptPID) }
+	for s.termination.isActive() && len(listProcesses(isLeftover)) > 0 {
+		time.Sleep(pollInterval)
+	}
+	killProcesses(isLeftover)
 }
 
 // exitWithStatus ends this process as status describes, and returns only if that fails.

@@ -75,6 +75,31 @@ func (s *placedStep) openOutputs(standardStreams [3]*os.File) (streams [][2]*out
 	return streams, files, nil
 }
 
+// listSlotOutputs keeps the tasks of an srun outside a job apart in the job's log. Its client matches a replay with what
+// it has printed by the position in each slot's stream, and the launcher would merge the tasks in another order.
+func (s *placedStep) listSlotOutputs(rank int) (outputs []slotOutput) {
+	if !s.allocation.IsFromSrun || s.StepNumber > 0 {
+		return nil
+	}
+	for _, stream := range s.Streams {
+		var output slotOutput
+		if stream.Path == "" {
+			output = slotOutput{Descriptor: stream.Descriptor, Label: s.expandPattern(stream.Label, rank), IsLineBuffered: s.IsLineBuffered || stream.Label != ""}
+		}
+		outputs = append(outputs, output)
+	}
+	return outputs
+}
+
+// openSlotOutput returns nil unless the task's stream with this index goes to its slot.
+func (s *taskSpec) openSlotOutput(index int) *outputStream {
+	if index >= len(s.SlotOutputs) || s.SlotOutputs[index].Descriptor == 0 {
+		return nil
+	}
+	output := s.SlotOutputs[index]
+	return &outputStream{destination: [...]*os.File{1: os.Stdout, 2: os.Stderr}[output.Descriptor], label: output.Label, isLineBuffered: output.IsLineBuffered}
+}
+
 // inputChunk is a part of standard input. Each task follows the list at its own pace, so one that
 // does not read blocks no other.
 type inputChunk struct {

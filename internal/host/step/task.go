@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/guest"
+	"github.com/gang-cluster/gang/internal/base/runclock"
 	"github.com/gang-cluster/gang/internal/host/mpienv"
+	"github.com/gang-cluster/gang/internal/host/signalpacing"
 )
 
 const (
@@ -34,14 +36,19 @@ type task struct {
 	outputs [2]*os.File
 	// isDone is set once the task has exited and its streams are closed. What it has left is then not killed.
 	isDone atomic.Bool
+	// signals are those from the launcher that deliverSignals has not sent yet.
+	signals     chan syscall.Signal
+	termination termination
 }
 
 // runTask returns when the task has ended and the launcher has closed conn.
 func (s *server) runTask(conn *connection, spec *taskSpec) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	t := &task{ctx: ctx, conn: conn}
+	t := &task{ctx: ctx, conn: conn, signals: make(chan syscall.Signal, maxQueuedSignalCount)}
 	defer t.close()
+	s.tasks.Store(t, nil)
+	defer s.tasks.Delete(t)
 	startError := t.start(spec)
 	t.isDone.Store(startError != nil)
 	disconnected := make(chan struct{})
@@ -52,7 +59,8 @@ func (s *server) runTask(conn *connection, spec *taskSpec) {
 	if startError != nil {
 		t.report(taskReport{Exit: &taskExit{Code: getStartExitCode(startError), StartError: fmt.Sprintf("cannot execute %s: %v", spec.Arguments[0], startError)}})
 	} else {
-		t.wait(s, spec.KillsLeftovers)
+		go t.deliverSignals()
+		t.wait(s, spec)
 		guest.WithdrawTimings(s.timingPath)
 	}
 	t.report(taskReport{IsLast: true})
@@ -109,7 +117,8 @@ func openPipe(isTaskReader bool) (ownEnd *os.File, taskEnd uintptr, err error) {
 }
 
 func (t *task) serveRequests() {
-	defer t.signal(unix.SIGKILL)
+	defer t.kill()
+	defer close(t.signals)
 	for {
 		var request taskRequest
 		if t.conn.receive(&request) != nil {
@@ -117,8 +126,13 @@ func (t *task) serveRequests() {
 		}
 		switch {
 		case t.isDone.Load():
+		case request.Signal == unix.SIGKILL:
+			t.kill()
 		case request.Signal != 0:
-			t.signal(request.Signal)
+			select {
+			case t.signals <- request.Signal:
+			default: // It merges with the waiting ones, so that a flood does not delay SIGKILL.
+			}
 		case request.Barrier != nil:
 			t.pmi.receiveResponse(request.Barrier)
 		case request.EndsInput:
@@ -133,44 +147,84 @@ func (t *task) serveRequests() {
 	}
 }
 
-func (t *task) signal(signal syscall.Signal) {
-	if t.isDone.Load() {
-		return
-	}
-	signalSession(t.pid, signal)
-	if signal == unix.SIGKILL { // A process that has left the session may keep the streams open.
-		runClock.AfterFunc(t.ctx, leftoverTimeout, func() {
-			for _, output := range t.outputs {
-				_ = output.SetReadDeadline(time.Now())
-			}
-		})
+// deliverSignals keeps apart the signals that arrive together, as after an outage.
+func (t *task) deliverSignals() {
+	var pacer signalpacing.Pacer
+	listPIDs := func() []int { return ListTaskProcesses(t.pid, listAllProcesses()) }
+	for signal := range t.signals {
+		for !t.isDone.Load() && !pacer.Admit(signal, runClock, listPIDs) {
+			time.Sleep(signalpacing.MinInterval)
+		}
+		if t.isDone.Load() {
+			return
+		}
+		if signal == unix.SIGTERM {
+			t.termination.begin()
+		}
+		pids := listPIDs()
+		signalEach(pids, pids, signal)
 	}
 }
 
+func (t *task) kill() {
+	if t.isDone.Load() {
+		return
+	}
+	_ = unix.Kill(-t.pid, unix.SIGKILL) // All may have exited.
+	killProcesses(func(pid int) bool { return isInSession(pid, t.pid) })
+	// A process that has left the session may keep the streams open.
+	runClock.AfterFunc(t.ctx, leftoverTimeout, func() {
+		for _, output := range t.outputs {
+			_ = output.SetReadDeadline(time.Now())
+		}
+	})
+}
+
 // wait reports a failure at once. A success counts only when the streams are closed, because MPI may run in the background.
-func (t *task) wait(s *server, killsLeftovers bool) {
+func (t *task) wait(s *server, spec *taskSpec) {
 	var forwarders sync.WaitGroup
 	for index := range t.outputs {
-		forwarders.Go(func() { t.forwardOutput(index) })
+		forwarders.Go(func() { t.forwardOutput(index, spec.openSlotOutput(index)) })
 	}
+	streamsClosed := make(chan struct{})
+	go func() {
+		forwarders.Wait()
+		close(streamsClosed)
+	}()
 	status := s.reapTask(t.pid)
 	if status != 0 {
 		t.report(taskReport{Exit: t.pmi.describeExit(status)})
 	}
-	if killsLeftovers {
-		runClock.AfterFunc(t.ctx, leftoverTimeout, func() { t.signal(unix.SIGKILL) })
+	if spec.KillsLeftovers {
+		s.flushTerminations()
+		t.waitForLeftovers(streamsClosed)
+		t.kill()
 	}
-	forwarders.Wait()
-	if killsLeftovers {
-		t.signal(unix.SIGKILL)
-	}
+	<-streamsClosed
 	t.isDone.Store(true)
 	if status == 0 {
 		t.report(taskReport{Exit: t.pmi.describeExit(status)})
 	}
 }
 
-func (t *task) forwardOutput(index int) {
+// waitForLeftovers follows the exit of the task's first process, which may be a wrapper that SIGTERM has ended at once.
+func (t *task) waitForLeftovers(streamsClosed <-chan struct{}) {
+	hasOpenStreams := true
+	for stopwatch := runClock.StartStopwatch(); ; {
+		select {
+		case <-streamsClosed:
+			streamsClosed, hasOpenStreams = nil, false
+		case <-time.After(runclock.PollInterval):
+		}
+		isTerminating := t.termination.isActive() && (hasOpenStreams || len(listSessionProcesses(t.pid)) > 0)
+		if !isTerminating && (!hasOpenStreams || stopwatch.GetElapsed() >= leftoverTimeout) {
+			return
+		}
+	}
+}
+
+// forwardOutput writes to slotOutput, unless it is nil.
+func (t *task) forwardOutput(index int, slotOutput *outputStream) {
 	pipe, buffer := t.outputs[index], make([]byte, pipeBytes)
 	for isLast := false; !isLast; {
 		count, err := pipe.Read(buffer)
@@ -179,9 +233,14 @@ func (t *task) forwardOutput(index int) {
 				_ = raw.Control(func(descriptor uintptr) { count, _ = unix.Read(int(descriptor), buffer) })
 			}
 		}
-		if count > 0 {
+		if count > 0 && slotOutput != nil {
+			_ = slotOutput.write(buffer[:count]) // The agent reads the slot's streams until the incarnation ends.
+		} else if count > 0 {
 			t.report(taskReport{StreamIndex: index, Output: buffer[:count]})
 		}
+	}
+	if slotOutput != nil {
+		_ = slotOutput.flush() // As above.
 	}
 }
 

@@ -69,7 +69,8 @@ func (s *placedStep) buildTaskSpecs(attributes processAttributes) (specs []*task
 				Arguments: program.Arguments, Directory: program.Directory, SearchPath: program.SearchPath, Attributes: attributes,
 				Environment: launcher.SetVariables(guestprogram.MergeEnvironment(defaults, inherited), s.listTaskVariables(rank)...),
 				HasInput:    s.InputTask == rank || s.InputTask == launcher.AllTasks, KillsLeftovers: s.Dialect == launcher.Slurm,
-				StepNumber: s.StepNumber, Rank: rank, RankCount: len(s.TaskSlots), RanksPerNode: ranksPerNode, ApplicationIndex: program.Index,
+				SlotOutputs: s.listSlotOutputs(rank),
+				StepNumber:  s.StepNumber, Rank: rank, RankCount: len(s.TaskSlots), RanksPerNode: ranksPerNode, ApplicationIndex: program.Index,
 			})
 		}
 	}

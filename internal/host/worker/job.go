@@ -19,6 +19,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/timedcall"
+	"github.com/gang-cluster/gang/internal/host/signalpacing"
 	"github.com/gang-cluster/gang/internal/host/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
@@ -37,7 +38,7 @@ type member struct {
 	// deliveredSignal is the sequence of the newest signal that the rank has received. It does not change
 	// during a pause.
 	deliveredSignal uint64
-	signalPacing    signalPacing
+	signalPacer     signalpacing.Pacer
 }
 
 func (m *member) close() {
