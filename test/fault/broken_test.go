@@ -128,7 +128,7 @@ var defects = []defect{
 	}, func(*injection) {}, PromiseCapacity, nil},
 
 	{"restart after a short pause", []mutation.Substitution{
-		{File: "internal/control/coordinator/liveness.go", Old: "if c.isRunning() {\n\t\tc.updateOutage()", New: "if false {\n\t\tc.updateOutage()"},
+		{File: "internal/control/coordinator/liveness.go", Old: "if c.waitsOutSilence() {\n\t\tc.updateOutage()", New: "if false {\n\t\tc.updateOutage()"},
 		{File: "internal/control/coordinator/liveness.go", Old: "c.listSilentHosts($timeouts.Failure); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
 	}, func(i *injection) {
 		job := i.getScenarioJob()

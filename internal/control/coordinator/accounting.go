@@ -57,7 +57,7 @@ func (c *Coordinator) recordSamples(host string, samples []*stragglerpb.RankSamp
 			c.timeline.Observe(c.now, sample, isStopped)
 			c.ledger.Observe(sample)
 			c.stall.observe(sample.Rank, sample)
-			c.delayFirstCutForGrowth(sample)
+			c.observeGrowth(sample)
 		}
 	}
 }

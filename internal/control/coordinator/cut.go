@@ -75,6 +75,8 @@ type cut struct {
 	plan       *gangpb.CheckpointPlan
 	freezeTime time.Time
 	wasHeld    bool
+	// memoryBytes is memoryGrowth.totalBytes at freezeTime.
+	memoryBytes uint64
 	// These are set from cutResuming on. resumeAccount is the job's time account at resumeTime.
 	captured         results
 	followsOOMKill   bool
@@ -136,7 +138,7 @@ func (c *Coordinator) startDirectoryCut() { c.beginCut(&cut{omitsRanks: true}) }
 
 func (c *Coordinator) beginCut(t *cut) {
 	c.beginOperation(t)
-	c.cut, c.schedule.peakBytes = t, nil
+	c.cut = t
 	t.advance(c)
 }
 
@@ -206,6 +208,7 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 		c.runStep(t, prestagingHosts, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: &workerpb.Presave{Prestages: true}}})
 	default:
 		t.phase, t.plan, t.freezeTime, t.wasHeld = cutFreezing, plan, c.now, c.isHeld()
+		t.memoryBytes = c.schedule.growth.totalBytes
 		started := c.newCutEvent(gangpb.EventCheckpointStarted, "", "started")
 		if t.presave != nil && t.presave.storedBytes > 0 {
 			started.Numbers["presaved_bytes"] = float64(t.presave.storedBytes)
@@ -356,6 +359,7 @@ func (t *cut) end(c *Coordinator, cause error) {
 	}
 	c.calibrateCosts(checkpoint, duration)
 	c.recordCommittedCut(duration)
+	c.recordSavedMemory(t.memoryBytes)
 	c.recordCutCost(checkpoint, duration)
 	savedTime := t.resumeTime
 	if t.wasHeld {

@@ -87,7 +87,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 		c.handleFailure(report.Failure)
 	}
 	c.confirmOutput(state)
-	if c.isRunning() {
+	if c.waitsOutSilence() {
 		return
 	}
 	if peers := slices.DeleteFunc(slices.Clone(report.UnreachableHosts), func(peer string) bool { return c.hosts[peer] == nil }); len(peers) > 0 {
@@ -127,10 +127,13 @@ func (c *Coordinator) confirmOutput(reporter *hostState) {
 	c.effects.OutputConfirmed = true
 }
 
-// checkLiveness restarts a job whose ranks have not run yet, since it has no work to lose.
+// waitsOutSilence reports whether a restart would lose work: that of the ranks, or the load of their images.
+func (c *Coordinator) waitsOutSilence() bool { return c.isRunning() || c.isRestored && !c.isOver() }
+
+// checkLiveness restarts a job that is being launched, since it has no work to lose.
 func (c *Coordinator) checkLiveness() {
 	timeouts := c.detector.getTimeouts()
-	if c.isRunning() {
+	if c.waitsOutSilence() {
 		c.updateOutage()
 	} else if silent := c.listSilentHosts(timeouts.Failure); len(silent) > 0 {
 		// The hosts that fell silent together reach the timeout a few reports apart.

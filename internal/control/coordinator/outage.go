@@ -12,7 +12,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
-// A running job never restarts itself for silence. It pauses its ranks, begins no operation, and describes the
+// A job that runs or is being restored never restarts itself for silence. It pauses its ranks, begins no operation, and describes the
 // outage in its progress. The leader, which knows whether the job could restart, ends the wait.
 
 // maxReportedLinkCount bounds Outage.links, since a silent rack can break as many links as the job has pairs of hosts.
@@ -35,7 +35,7 @@ type pauseState struct {
 
 func (c *Coordinator) isInOutage() bool { return c.outage != nil }
 
-// updateOutage begins or ends the outage of a running job.
+// updateOutage begins or ends the outage.
 func (c *Coordinator) updateOutage() {
 	timeout := c.detector.getTimeouts().Failure
 	startUptime, hasSuspectedHost := c.detector.uptime-timeout, false
@@ -54,7 +54,9 @@ func (c *Coordinator) updateOutage() {
 	if c.isInOutage() {
 		c.mitigator.RecordPause(c.now.Add(-TickInterval), c.now)
 	}
-	c.sendPauses()
+	if c.phase >= jobStarting {
+		c.sendPauses()
+	}
 }
 
 func (c *Coordinator) hasSilentLink() bool {
@@ -70,10 +72,14 @@ func (c *Coordinator) beginOutage(startUptime time.Duration) {
 	c.outage = &outage{startUptime: startUptime, pauseUptime: c.detector.uptime}
 	silence := c.detector.uptime - startUptime
 	c.mitigator.RecordPause(c.now.Add(-silence), c.now)
-	c.ledger.ReclassifyAsOutage(silence)
+	action := "waits with the restore"
+	if c.isRunning() {
+		action = "pauses the ranks"
+		c.ledger.ReclassifyAsOutage(silence)
+	}
 	description := c.describeOutage()
 	// The coordinator's own host may be the one that is cut off.
-	message := fmt.Sprintf("the coordinator on %s pauses the ranks: %s", c.job.Coordinator, description.FormatCause())
+	message := fmt.Sprintf("the coordinator on %s %s: %s", c.job.Coordinator, action, description.FormatCause())
 	c.emit(&gangpb.Event{Type: gangpb.EventOutageStarted, Host: description.ListHosts()[0], Message: message})
 	// A cut only stalls, but a switchover that fails restarts the job.
 	if c.migration != nil && c.migration.isInterruptible() {

@@ -43,6 +43,7 @@ import (
 //	advance DURATION large=(a)                these hosts report ranks that need prestaging
 //	advance DURATION overflowing=(a)          these hosts report too little staging memory
 //	advance DURATION growing=(a)              the ranks on these hosts fill 1 GB of memory a second
+//	advance DURATION filling=(a)              the same, but their memory starts at 0 and grows only during this command
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION transferring=(a) slow=(b) the save of a slow host advances at a tenth of the rate
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
@@ -84,6 +85,7 @@ type scenario struct {
 	lines      []string
 	// copies is by rank, and describes the newest Save or Presave.
 	copies                 []*scenarioCopy
+	filledBytes            uint64
 	deafHosts              []string
 	usesJobHostsAsReplicas bool
 }
@@ -244,7 +246,9 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 	link := getArgument[[]string](t, data, "unreachable")
 	s.deafHosts = getArgument[[]string](t, data, "deaf")
 	for range duration / coordinator.TickInterval {
-		s.now = s.now.Add(coordinator.TickInterval)
+		if s.now = s.now.Add(coordinator.TickInterval); data.HasArg("filling") {
+			s.filledBytes += uint64(coordinator.TickInterval.Nanoseconds())
+		}
 		for host := range s.watched {
 			if !slices.Contains(silent, host) {
 				report := &workerpb.Report{Held: slices.Contains(held, host), MayOverflowStaging: slices.Contains(overflowing, host)}
@@ -256,6 +260,9 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 				}
 				if slices.Contains(getArgument[[]string](t, data, "growing"), host) {
 					report.Samples = []*stragglerpb.RankSample{{Rank: uint32(slices.Index(s.hosts, host)), MemoryBytes: uint64(s.now.UnixNano())}}
+				}
+				if slices.Contains(getArgument[[]string](t, data, "filling"), host) {
+					report.Samples = []*stragglerpb.RankSample{{Rank: uint32(slices.Index(s.hosts, host)), MemoryBytes: s.filledBytes}}
 				}
 				if len(link) > 0 && link[0] == host {
 					report.UnreachableHosts = link[1:]

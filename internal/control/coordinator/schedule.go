@@ -34,8 +34,7 @@ type cutSchedule struct {
 	savedTime time.Time
 	// dueTime is the start of the next periodic cut.
 	dueTime time.Time
-	// peakBytes is the memory of each rank at its latest growth. It is nil once the job's first cut has begun.
-	peakBytes map[uint32]uint64
+	growth  memoryGrowth
 	// retryTime is the end of the back-off after an aborted cut.
 	retryTime  time.Time
 	abortCount int
@@ -70,7 +69,7 @@ func (c *Coordinator) getInterval() time.Duration {
 // isCutDue reports whether a cut should start now: by the schedule, for a task, to end a hold, or to publish files.
 func (c *Coordinator) isCutDue() bool {
 	requested := len(c.checkpointTasks) > 0
-	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.schedule.dueTime) || c.isEarlyCutDue())
+	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.getCutTime()) || c.isEarlyCutDue())
 }
 
 // canCutWait reports whether a cut that is due by the schedule can wait for those of other jobs.
@@ -187,6 +186,13 @@ func getFaultyHost(cause error) string {
 
 func getLatest(a, b time.Time) time.Time {
 	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func getEarliest(a, b time.Time) time.Time {
+	if a.Before(b) {
 		return a
 	}
 	return b

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
@@ -24,6 +23,8 @@ type startup struct {
 func (c *Coordinator) startRanks() {
 	s := &startup{job: proto.CloneOf(c.job), times: &gangpb.StartTimes{}, stepTime: c.now}
 	c.beginOperation(s)
+	c.schedule.growth.peakBytes = map[uint32]uint64{}
+	c.recordSavedMemory(0)
 	open := &workerpb.Command{Step: &workerpb.Command_OpenShared{OpenShared: &workerpb.OpenShared{Job: s.job}}}
 	c.runStep(s, []string{c.job.Coordinator}, transferTimeout, open)
 }
@@ -90,28 +91,11 @@ func (c *Coordinator) reportStarted(answers results, times *gangpb.StartTimes) {
 const (
 	minFirstCutDelay     = 2 * time.Second
 	firstCutLaunchFactor = 4
-	// A cut of ranks that are still filling their memory saves too little of it for a direct move, and cannot tell what will
-	// stay unchanged. So it waits for growthSettleTime after each growth by minGrowthBytes, up to 1/growthWaitDivisor of the interval.
-	minGrowthBytes    = 64 << 20
-	growthSettleTime  = 1500 * time.Millisecond
-	growthWaitDivisor = 8
 )
-
-// delayFirstCutForGrowth takes a sample of one of the job's ranks.
-func (c *Coordinator) delayFirstCutForGrowth(sample *stragglerpb.RankSample) {
-	s := &c.schedule
-	if s.peakBytes == nil || sample.MemoryBytes < s.peakBytes[sample.Rank]+minGrowthBytes {
-		return
-	}
-	s.peakBytes[sample.Rank] = sample.MemoryBytes
-	latest := s.startTime.Add(c.getInterval() / growthWaitDivisor)
-	s.dueTime = getLatest(s.dueTime, c.now.Add(min(growthSettleTime, latest.Sub(c.now))))
-}
 
 func (c *Coordinator) scheduleFirstCut(launchDuration time.Duration) {
 	if len(c.job.Checkpoint.GetRanks()) == 0 && !c.job.Spec.IsBatch() {
 		c.schedule.dueTime = c.now.Add(min(max(minFirstCutDelay, firstCutLaunchFactor*launchDuration), c.getInterval()/2))
-		c.schedule.peakBytes = map[uint32]uint64{}
 		return
 	}
 	c.scheduleCut(c.schedule.startTime)

@@ -84,7 +84,7 @@ func (c *Core) findSilence(j *job, suspected []*host) *silence {
 	}
 	coordinator, isUsed := c.hostsByName[j.GetCoordinator()], countNames(append(listRankHosts(j.Job), j.GetCoordinator()))
 	suspected = slices.DeleteFunc(slices.Clone(suspected), func(h *host) bool { return isUsed[h.name] == 0 })
-	hasProgress := j.GetState() == stateRunning && j.progress.GetIncarnation() == j.GetIncarnation()
+	hasProgress := (j.GetState() == stateRunning || j.isLoadingImages()) && j.progress.GetIncarnation() == j.GetIncarnation()
 	switch {
 	case hasProgress && coordinator.isLive():
 		return c.findReportedSilence(j)
@@ -184,6 +184,11 @@ func (j *job) isLeavingSince(startAt time.Duration) bool {
 	return j.GetStopRequest() != nil || j.isSuspendRequested || j.suspendCall != 0 || j.suspendAt > max(startAt, 0)+preemptionRetryDelay
 }
 
+// isLoadingImages reports whether the job is placed, and its ranks are being restored from a checkpoint.
+func (j *job) isLoadingImages() bool {
+	return j.isPlaced() && j.GetState() != stateRunning && len(j.GetCheckpoint().GetRanks()) > 0
+}
+
 // computeDeadline returns the uptime at which the job has stood still for as long as its rollback costs.
 func (c *Core) computeDeadline(j *job, evidence *silence) time.Duration {
 	limits, stoppedAt := c.detector.limits, evidence.reachedAt
@@ -195,8 +200,13 @@ func (c *Core) computeDeadline(j *job, evidence *silence) time.Duration {
 		if j.GetState() != stateRunning {
 			stoppedAt = evidence.startAt
 		}
+		rollbackCost := workAtRisk + stoppedAt - evidence.startAt + j.startDuration
+		if j.isLoadingImages() {
+			// It would repeat the part of the restore before the silence, and the detection of the silence.
+			rollbackCost = max(evidence.startAt-j.placedAt, 0) + c.detector.timeouts.Failure
+		}
 		if !c.mayBeIsolated() {
-			wait = limits.GetWait(workAtRisk + stoppedAt - evidence.startAt + j.startDuration)
+			wait = limits.GetWait(rollbackCost)
 		}
 	}
 	deadline := stoppedAt + wait

@@ -210,3 +210,16 @@ func TestCancellationAfterALongWaitForSlotsWaitsForTheEvictionTimeout(t *testing
 	h.advance(2 * time.Second)
 	h.expectJob(job, "canceled", 1, "failed")
 }
+
+func TestRestoreWaitsForASilentHostAsLongAsItHasTaken(t *testing.T) {
+	h := newHarness(t, 6)
+	job := h.commit(h.run(newSpec(4)))
+	h.crash(job.GetRanks()[3].GetHost())
+	h.advance(20 * time.Second)
+	job = h.expectJob(job, "recovering", 2, "")
+	h.agents[job.GetCoordinator()].state = agentPaused
+	h.advance(20 * time.Second)
+	h.expectJob(job, "recovering", 2, "the job waits for up to 22s")
+	h.advance(5 * time.Second)
+	h.expectJob(job, "recovering", 2, "failed: no answer for 22s")
+}

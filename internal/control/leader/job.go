@@ -52,6 +52,8 @@ type job struct {
 	restartHosts []string
 	// startDuration is how long the newest incarnation took to start, if this term has seen that.
 	startDuration time.Duration
+	// placedAt is when the newest incarnation was placed, or 0 if that was before this term.
+	placedAt time.Duration
 	// startAt delays the next incarnation.
 	startAt time.Duration
 	// migrationSource is the source of the incarnation's latest migration in this term, or "".

@@ -45,6 +45,7 @@ func (c *Core) startJob(j *job, hosts []string) {
 	c.changeJobState(j, triggerPlace)
 	j.Incarnation++
 	j.rewindRunTime()
+	j.placedAt = c.uptime
 	if j.isBatch() {
 		j.Spec.CheckpointInterval = durationpb.New(MaxDuration) // It takes no periodic checkpoints, and is never held.
 	}
