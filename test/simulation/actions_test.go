@@ -37,6 +37,7 @@ type action struct {
 	command *workerpb.Command
 	result  *workerpb.Result
 	isDone  bool
+	copies  []*secondCopy
 }
 
 func (w *worker) startAction(started *sequencer.Action) {
@@ -296,23 +297,24 @@ func (t *action) saveImages(plan *gangpb.CheckpointPlan) {
 			t.finish(err)
 		}
 	}
-	save := func(taken *image, replica string) *gangpb.SavedImage {
+	replicas, directoryIndex := append(slices.Clip(plan.RankReplicas), plan.DirectoryReplica), len(plan.RankReplicas)
+	save := func(taken *image, index int) *gangpb.SavedImage {
 		pendingCount++
-		return t.pinOnTwoHosts(taken, t.hostsByName[replica], complete)
+		return t.saveImage(taken, index, replicas[index], complete)
 	}
 	for _, taken := range t.current.snapshots {
 		rankImage := t.takeImage(taken.state, nil)
 		rankImage.blocks = t.target.job.getBlocks(taken.rank.index)
-		saved := save(rankImage, plan.RankReplicas[taken.rank.index])
+		saved := save(rankImage, taken.rank.index)
 		t.result.StoredBytes += rankImage.blocks.changedBytes
 		saved.SignalSequence = taken.signalSequence
 		t.result.Images = append(t.result.Images, &workerpb.RankImage{Rank: uint32(taken.rank.index), Image: saved})
 	}
 	if output := t.current.output; output != nil {
-		t.result.Directory = save(t.takeImage(rankState{}, output), plan.DirectoryReplica)
-		t.result.Logs = save(t.takeImage(rankState{}, output), plan.DirectoryReplica)
+		t.result.Directory = save(t.takeImage(rankState{}, output), directoryIndex)
+		t.result.Logs = save(t.takeImage(rankState{}, output), directoryIndex)
 		if !t.stopped {
-			t.result.HostFiles = save(t.takeImage(rankState{}, nil), plan.DirectoryReplica)
+			t.result.HostFiles = save(t.takeImage(rankState{}, nil), directoryIndex)
 		}
 	}
 	complete(nil)

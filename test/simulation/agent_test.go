@@ -28,11 +28,13 @@ const (
 // host is what outlives an agent.
 type host struct {
 	node
-	store        *imageStore
-	lacksStaging bool
-	rack         string
-	labels       []string
-	condition    hostCondition
+	// bytesPerSecond is the rate of one image's transfer, or 0 if that takes no time. receivedBytesPerSecond, unless it is 0, replaces it for second copies that the host receives.
+	bytesPerSecond, receivedBytesPerSecond float64
+	store                                  *imageStore
+	lacksStaging                           bool
+	rack                                   string
+	labels                                 []string
+	condition                              hostCondition
 	// lacksManagersUntil is the time until which a new leader does not reach the host either.
 	lacksManagersUntil time.Duration
 	// agent is nil while the host is down.

@@ -56,7 +56,7 @@ func TestSchedules(t *testing.T) {
 	for _, kind := range []string{
 		gangpb.EventCheckpointCommitted, gangpb.EventCheckpointAborted, gangpb.EventMigrationCompleted, gangpb.EventMigrationAborted,
 		gangpb.EventJobRestarted, gangpb.EventJobHeld, gangpb.EventJobSuspended, gangpb.EventReplicaRepaired, gangpb.EventHostDrained,
-		"save after a departure", "presave scan", "migration to several hosts",
+		gangpb.EventSaveRedirected, "save after a departure", "presave scan", "migration to several hosts",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no schedule had an event of type %s", kind)

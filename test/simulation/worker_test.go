@@ -29,6 +29,7 @@ type worker struct {
 	responders map[*sequencer.Step]func(error)
 	running    []*action
 	operations []*operation
+	transfers  []*imageTransfer
 
 	stopped     bool
 	description *gangpb.Job
@@ -187,6 +188,11 @@ func (a *agent) execute(target incarnation, command *workerpb.Command, deadline 
 		answer(stepfailure.New(workerpb.Stale, fmt.Errorf("%v is not assigned to this host", target)))
 		return
 	}
+	if command.GetRedirect() != nil {
+		w.redirect(command)
+		answer(nil)
+		return
+	}
 	w.responders[step] = answer
 	w.apply(w.sequencer.Submit(w.getTime(), step))
 }
@@ -216,6 +222,7 @@ func (a *agent) buildReport(target incarnation) *workerpb.Report {
 		report.Held, report.WorkAtRisk = remaining <= 0, durationpb.New(workAtRisk)
 	}
 	report.UnreachableHosts = w.unreachableHosts
+	w.addTransfers(report)
 	return report
 }
 
