@@ -219,7 +219,7 @@ func TestRestoreWaitsForASilentHostAsLongAsItHasTaken(t *testing.T) {
 	job = h.expectJob(job, "recovering", 2, "")
 	h.agents[job.GetCoordinator()].state = agentPaused
 	h.advance(20 * time.Second)
-	h.expectJob(job, "recovering", 2, "the job waits for up to 22s")
+	h.expectJob(job, "recovering", 2, "the job waits for up to 23s")
 	h.advance(5 * time.Second)
 	h.expectJob(job, "recovering", 2, "failed: no answer for 22s")
 }
