@@ -39,7 +39,8 @@ func (c *Core) failJob(j *job, kind gangpb.CauseKind, reason string) {
 // its output. Unless it succeeded, it also keeps the newest state from which it can run.
 func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb.Event) {
 	// A batch job that changed no file commits its input again. It must expire although nobody waits for it.
-	isUnchanged := j.isBatch() && bytes.Equal(j.GetCheckpoint().GetDirectory().GetReference(), j.GetRetainedCheckpoint().GetDirectory().GetReference())
+	retained := j.GetRetainedCheckpoint()
+	isUnchanged := j.isBatch() && retained.GetGeneration().GetIncarnation() == 0 && bytes.Equal(j.GetCheckpoint().GetDirectory().GetReference(), retained.GetDirectory().GetReference())
 	if j.GetRetainedCheckpoint().IsOutput() {
 		// The job was resumed, and has saved nothing since.
 		j.exchangeCheckpoints()
