@@ -23,7 +23,7 @@ func TestBrokenFastPathsAreCaught(t *testing.T) {
 	}{
 		{"a delegation outlasts an arrival", "TestDelegatedLiveDirectoryShowsArrivalsAndKeepsSharedLogs",
 			mutation.Substitution{File: directory + "server_base.go", Old: "endDelegation(directory)\nlastInode", New: "lastInode"}},
-		{"a snapshot frees later writes", "TestRandomOperationsMatchPlainDirectory",
+		{"a snapshot frees later writes", "TestWriteDuringASaveOutlastsIt",
 			mutation.Substitution{File: directory + "fsvolume/snapshot.go", Old: "frozen.replaceLayers(s.generation,", New: "frozen.replaceLayers(s.generation+1,"}},
 		{"a batch is not synced", "TestOutputIsDurableBeforeItIsReported",
 			mutation.Substitution{File: directory + "transfer/apply_sync.go", Old: "syncs.Go(func() error { return syncAndClose(file) })", New: "syncs.Go(file.Close)"}},

@@ -170,3 +170,28 @@ func TestRunningProgramSurvivesAnOverwriteOnTheHost(t *testing.T) {
 	ExpectEqual(t, "the program's output", string(Must(io.ReadAll(output))), "42")
 	Check(command.Wait())
 }
+
+func TestBaseFileHasTheLowBitsOfTheHostsInodeNumber(t *testing.T) {
+	base := CreateFiles(t.TempDir(), map[string]string{"namelist": "old", "link": "-> namelist"})
+	const script = `for name in namelist link; do echo $(($(stat -c %i $name) % 4294967296)); done`
+	expected := TestMount{Config: fsclient.MountConfig{Path: base}}.RunScript(t, script)
+	j := StartLiveJob(t, base)
+	mount := j.Mount(0, 0)
+	ExpectEqual(t, "the numbers", mount.RunScript(t, script+"; echo new >namelist"), expected)
+	j.Checkpoint(mount)
+	j.Restart()
+	ExpectEqual(t, "the numbers after a change and a restart", j.Mount(0, 0).RunScript(t, script), expected)
+}
+
+func TestConcurrentJobsReplaceBytecodeWithoutAConflict(t *testing.T) {
+	base := CreateFiles(t.TempDir(), map[string]string{"__pycache__/helper.pyc": "stale\n", "__pycache__/notes": "old\n", "helper.pyc": "old\n"})
+	jobs := []*TestJob{StartLiveJob(t, base), StartLiveJob(t, base)}
+	for _, j := range jobs {
+		mount := j.Mount(0, 0)
+		mount.RunScript(t, "sed -i s/$/-new/ __pycache__/* helper.pyc")
+		j.Checkpoint(mount)
+	}
+	jobs[0].WriteLiveOutput(true)
+	ExpectEqual(t, "the number of conflicts", len(jobs[1].WriteLiveOutput(true).Warnings), 2)
+	ExpectEqual(t, "the backups", TestMount{Config: fsclient.MountConfig{Path: base}}.RunScript(t, "ls */*.replaced *.replaced"), "__pycache__/notes.replaced helper.pyc.replaced")
+}

@@ -299,3 +299,12 @@ func TestOverwrittenAppendsAreNotAppendedToAnotherJobs(t *testing.T) {
 	ExpectEqual(t, "the number of conflicts", len(j.WriteLiveOutput(true).Warnings), 1)
 	ExpectEqual(t, "the files", listFileContents(t, base), "table:Header table.replaced:other")
 }
+
+func TestResumeNeedsNoOriginalOfBytecode(t *testing.T) {
+	base := CreateFiles(t.TempDir(), map[string]string{"__pycache__/helper.pyc": "stale"})
+	j := StartLiveJob(t, base)
+	resume := j.saveResumePoint()
+	j.runAndWriteOutput(t, "echo job >__pycache__/helper.pyc; echo other >"+base+"/__pycache__/helper.pyc", false)
+	resume()
+	ExpectEqual(t, "the resumed job's caches", j.Mount(0, 0).RunScript(t, "ls __pycache__"), "")
+}

@@ -184,6 +184,8 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *Inode, change *jo
 			}
 			if file.File != nil {
 				defer file.Close()
+			} else if dirformat.IsBytecodeCache(truePath) {
+				return nil // The output has replaced another job's version.
 			} else if current != nil || change.IsRemoved {
 				return fmt.Errorf("%w: the job's earlier run has replaced or removed the file, and its previous version %s is missing", ErrBaseChanged, strings.Join(originalNames, " or "))
 			}

@@ -337,8 +337,7 @@ func (t *Tree) findKnownInode(status *livebase.Status) *Inode {
 // addBaseLinkTo is addBaseLink for node, or for a new inode if that is nil.
 func (t *Tree) addBaseLinkTo(node, directory *Inode, name string, status *livebase.Status) *Link {
 	if node == nil {
-		node = t.createInode(status.Mode, status.SymlinkTarget, 0)
-		node.Base = &baseState{}
+		node = t.createBaseInode(status)
 	}
 	entry := t.insertBaseLink(directory, name, node)
 	if node.Base == nil { // The job has changed the file by another name.

@@ -94,7 +94,7 @@ func decodeTree(saved *jobfspb.Tree) (*Tree, error) {
 func (t *Tree) decodeInode(record *jobfspb.Inode) error {
 	attributes := record.GetAttributes()
 	number := attributes.GetInode()
-	if number == 0 || number > t.lastInode || t.Inodes[number] != nil || record.Slot >= dirformat.SlotCount || attributes.Size > dirformat.MaxFileSize {
+	if !t.hasAssigned(number) || t.Inodes[number] != nil || record.Slot >= dirformat.SlotCount || attributes.Size > dirformat.MaxFileSize {
 		return fmt.Errorf("inode %d with slot %d and size %d is out of range or duplicated", number, record.Slot, attributes.GetSize())
 	}
 	node := &Inode{

@@ -45,6 +45,18 @@ func TestDataStaysOnTheWritersHost(t *testing.T) {
 	waitUntil(t, "the first writer's volume is empty", job.getVolume(1).IsEmpty)
 }
 
+func TestWriteDuringASaveOutlastsIt(t *testing.T) {
+	job := StartJob(t, t.TempDir())
+	mount, saved, later := job.Mount(0, 0), createRandomBytes(1, 1<<20), createRandomBytes(2, 1<<20)
+	mount.writeAt("file", saved, 0)
+	cut := job.takeCut(mount)
+	mount.writeAt("file", later, 0)
+	job.saveCut(cut)
+	mount.expectContents(t, "file", later)
+	job.Restart()
+	job.Mount(0, 0).expectContents(t, "file", saved)
+}
+
 func TestInterleavedRecordsNeedFewRequests(t *testing.T) {
 	const rankCount, recordCount, recordSize = 4, 600, 1000
 	job, expected := StartJob(t, t.TempDir()), createRandomBytes(1, rankCount*recordCount*recordSize)

@@ -178,13 +178,13 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 	}
 }
 
-// isOwnVersion reports whether existing is the job's earlier output, or an input that it may overwrite.
+// isOwnVersion reports whether existing is the job's earlier output, or an input or a cache that it may overwrite.
 func (a *applier) isOwnVersion(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) bool {
 	input := entry.ReplacedInput
 	if entry.FollowsRemoval && input != nil && a.record.appliedChanges[computeRemovalKey(input)] {
 		input = nil // Someone has put it back, and the job has not seen it since.
 	}
-	return !existing.IsDir() && !a.hasProtectedBeginning(localPath, existing) && (a.readOrigin(localPath, existing).isOutput() ||
+	return !existing.IsDir() && !a.hasProtectedBeginning(localPath, existing) && (a.readOrigin(localPath, existing).isOutput() || dirformat.IsBytecodeCache(localPath) && a.isInLiveBase(localPath) ||
 		input != nil && !input.HasChangedUnderLock && !a.keepsInputs && !a.isProtectedInput(input) && !a.isProtectedOutput(input, localPath, existing) && a.isUnchangedInput(input, localPath, existing))
 }
 
