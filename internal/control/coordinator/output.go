@@ -95,7 +95,7 @@ func (o *outputSave) end(c *Coordinator, cause error) {
 		if !c.lacksReplicaHost(cause) {
 			c.restartWithoutOutputHost(cause)
 		}
-	case c.hasKillSignal() || c.now.Sub(e.saveFailureTime) >= getFinalSavePeriod(cause):
+	case c.hasKillSignal() || stepfailure.Classify(cause, workerpb.Transient).Kind == workerpb.Fatal || c.now.Sub(e.saveFailureTime) >= getFinalSavePeriod(cause):
 		c.endWithoutOutput(e.result, cause)
 	}
 }

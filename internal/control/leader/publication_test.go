@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -80,6 +81,25 @@ func TestResumedJobPublishesEverythingAgainAfterItsNextCommit(t *testing.T) {
 	h.check(h.reportStarted(job))
 	h.commit(job)
 	h.expectDelivery(3, 0)
+}
+
+func TestResumeKeepsWhatWasPublishedWithTheOutput(t *testing.T) {
+	for expected, response := range map[uint64]*gangpb.DeliverOutputResponse{7: nil, math.MaxUint64: {}} {
+		h := newHarness(t, 3)
+		job := h.run(newPublishingSpec())
+		call, _ := h.expectDelivery(1, 0)
+		h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 7}})
+		if h.commitOutput(job, failure); response != nil {
+			call, _ = h.expectDelivery(2, 7)
+			h.answer(call, leader.CallResult{Delivery: response})
+		}
+		h.check(h.core.ResumeJob(admin, job.GetId()))
+		h.flush()
+		h.failOver()
+		if actual := h.getJob(job.GetId()).GetRetainedCheckpoint().GetPublication().GetSequence(); actual != expected {
+			t.Errorf("the retained output is published up to sequence %d, expected %d", actual, expected)
+		}
+	}
 }
 
 func TestOpenFileIsPublishedOnlyFromALateCut(t *testing.T) {

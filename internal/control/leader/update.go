@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -157,8 +158,7 @@ func (c *Core) checkUpdatedSpec(j *job, spec *gangpb.JobSpec) error {
 // requeueJob returns a suspended or ended job to the queue. The caller saves it.
 func (c *Core) requeueJob(j *job) {
 	if j.GetState().IsFinal() {
-		// Its output may have been written, and it may continue from an earlier checkpoint.
-		j.Publication = nil
+		j.movePublicationToCheckpoint()
 	}
 	if j.GetCheckpoint().IsOutput() {
 		j.exchangeCheckpoints()
@@ -178,6 +178,20 @@ func (c *Core) requeueJob(j *job) {
 	j.HasOnlyLogs, j.IsFetchedElsewhere = false, false
 	c.tasks.resetTask(&j.task)
 	j.record.FailureCount, j.record.SuspectHosts = 0, nil
+}
+
+// movePublicationToCheckpoint precedes the resume of an ended job. That may continue from an earlier checkpoint, so only its
+// directory server can tell which of the published files are still the job's versions.
+func (j *job) movePublicationToCheckpoint() {
+	published := j.GetPublication()
+	isWritten := j.IsDelivered() && len(j.GetOutputDelivery().GetWarnings()) == 0 || j.GetFetchedCheckpointId() == j.GetCheckpoint().GetId()
+	if isWritten && !j.IsOutputUnwritten() && !published.GetIsPartial() {
+		published = &gangpb.Publication{Sequence: math.MaxUint64}
+	}
+	if j.Publication = nil; j.MayPublish() && j.GetCheckpoint() != nil && published != nil {
+		j.Checkpoint = copyShallow(j.GetCheckpoint())
+		j.Checkpoint.Publication = &gangpb.Publication{Sequence: published.GetSequence(), UnwrittenPaths: published.GetUnwrittenPaths(), UnwrittenSequence: published.GetUnwrittenSequence()}
+	}
 }
 
 // retainCheckpointAsOutput precedes a resume from an earlier checkpoint. A job that ended without saving an output had its

@@ -1,12 +1,14 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
@@ -24,6 +26,14 @@ func GetLaterOutputReader(ctx context.Context, blocks *store.Store, job *gangpb.
 		}
 		defer image.Close()
 		return read(image)
+	}
+}
+
+// getEarlierPublication returns jobfs.ServerConfig.EarlierPublication.
+func getEarlierPublication(job *gangpb.Job) jobfs.EarlierPublication {
+	published := cmp.Or(job.GetRetainedCheckpoint(), job.GetCheckpoint()).GetPublication()
+	return jobfs.EarlierPublication{
+		Sequence: published.GetSequence(), Unwritten: jobfs.UnwrittenVersions{Paths: published.GetUnwrittenPaths(), Sequence: published.GetUnwrittenSequence()},
 	}
 }
 

@@ -81,18 +81,19 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 	}
 	shared.inputs = NewSharedInputs(j.config.Store, description)
 	shared.files, err = jobfs.NewServer(ctx, jobfs.ServerConfig{
-		SharedInputs:     shared.inputs.ListReaders(),
-		Image:            image,
-		Base:             guestenv.NewBaseReader(description, j.config.HiddenPaths),
-		ReadLaterOutput:  GetLaterOutputReader(ctx, j.config.Store, description),
-		UnlistedPaths:    ListUnlistedPaths(description.Spec),
-		ScratchDirectory: filepath.Join(j.directory, "files"),
-		AdmitWrite:       j.newDiskGuard(description.Spec),
-		Logger:           j.logger,
-		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
-		OnFatal:          j.recordFatalFailure,
-		PublishedPaths:   GetPublishedPaths(description.Spec),
-		TracksCloses:     description.MayPublish(),
+		SharedInputs:       shared.inputs.ListReaders(),
+		Image:              image,
+		Base:               guestenv.NewBaseReader(description, j.config.HiddenPaths),
+		ReadLaterOutput:    GetLaterOutputReader(ctx, j.config.Store, description),
+		EarlierPublication: getEarlierPublication(description),
+		UnlistedPaths:      ListUnlistedPaths(description.Spec),
+		ScratchDirectory:   filepath.Join(j.directory, "files"),
+		AdmitWrite:         j.newDiskGuard(description.Spec),
+		Logger:             j.logger,
+		OnFailure:          func(err error) { j.recordDirectoryFailure(description, err) },
+		OnFatal:            j.recordFatalFailure,
+		PublishedPaths:     GetPublishedPaths(description.Spec),
+		TracksCloses:       description.MayPublish(),
 	})
 	image.WaitForSources()
 	if errors.Is(err, jobfs.ErrBaseChanged) {

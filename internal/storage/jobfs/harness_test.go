@@ -88,7 +88,8 @@ type TestJob struct {
 	server         *Server
 	publishedPaths PublishedPaths
 	// LaterOutput, if set, is the image behind which the job has been resumed.
-	LaterOutput *sparsetest.Image
+	LaterOutput        *sparsetest.Image
+	earlierPublication EarlierPublication
 	// roundTrip delays every connection that is dialed afterwards.
 	roundTrip time.Duration
 	// failures and fatalErrors receive the callbacks of the server and the clients.
@@ -151,7 +152,7 @@ func (j *TestJob) StartServer() {
 		readLaterOutput = func(read func(sparse.Reader) error) error { return read(j.LaterOutput) }
 	}
 	j.server = Must(NewServer(context.Background(), ServerConfig{
-		Base: newTestBaseReader(), ReadLaterOutput: readLaterOutput, PublishedPaths: j.publishedPaths,
+		Base: newTestBaseReader(), ReadLaterOutput: readLaterOutput, EarlierPublication: j.earlierPublication, PublishedPaths: j.publishedPaths,
 		Image: j.Image, ScratchDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
 		OnFailure: func(err error) { j.failures <- err }, OnFatal: func(err error) { j.fatalErrors <- err },
 	}))

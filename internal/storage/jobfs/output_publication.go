@@ -17,7 +17,7 @@ import (
 // Publication makes an export leave out what earlier ones have published, and order the rest by completion.
 type Publication struct {
 	Paths PublishedPaths
-	// Sequence is that of the job's newest PublicationResult, or 0.
+	// Sequence is that of the job's newest PublicationResult since its last resume, or 0.
 	Sequence uint64
 	// Unwritten has what those publications have left out, which the final one repeats.
 	Unwritten UnwrittenVersions
@@ -93,11 +93,11 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder, removed
 	isPublished := func(jobPath string) bool { return current.allPathsSequence > 0 || p.Paths.contains(jobPath) }
 	p.Result = PublicationResult{Sequence: current.lastSequence}
 	for _, e := range planned {
-		name, published := string(e.Path), p.Sequence
+		name, published := string(e.Path), max(p.Sequence, current.publishedSequence)
 		if !p.Paths.contains(name) && (current.allPathsSequence == 0 || published < current.allPathsSequence) {
 			published = 0
 		}
-		state := e.node.closeState
+		state, isFirst := e.node.closeState, published == 0 || p.Sequence == 0
 		switch e.IsLog = slices.Contains(p.Paths.Logs, name) && dirformat.IsRegular(e.Mode); {
 		case p.IsFinal:
 			e.isNew = e.sequence == 0 && (!e.IsInputDirectory || e.IsRestoredInput) || max(e.sequence, state.changeSequence) > published || state.isOpen || p.Unwritten.contains(name, e.sequence)
@@ -109,14 +109,14 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder, removed
 				e.PublishedSize = size
 			}
 		case e.node.Children != nil:
-			e.isNew = isPublished(name) && (max(e.sequence, state.changeSequence) > published || e.IsRestoredInput && published == 0)
+			e.isNew = isPublished(name) && (max(e.sequence, state.changeSequence) > published || e.IsRestoredInput && isFirst)
 		default:
-			e.isNew = isPublished(name) && e.hasClosedVersion() && (e.sequence > published || e.IsRestoredInput && published == 0)
+			e.isNew = isPublished(name) && e.hasClosedVersion() && (e.sequence > published || e.IsRestoredInput && isFirst)
 			e.isPending = isPublished(name) && !e.hasClosedVersion()
 		}
 	}
 	if !p.IsFinal {
-		p.deferEntries(planned, current.allPathsSequence > 0)
+		p.deferEntries(planned, max(p.Sequence, current.publishedSequence), current.allPathsSequence > 0)
 		changes.Warnings, changes.DefersRemovals = nil, p.Result.BlockingPath != ""
 	}
 	changes.IsOrdered = true
@@ -141,11 +141,11 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder, removed
 }
 
 // deferEntries leaves out the files that have lost their closed version and what follows them, and cuts those that were only appended to.
-func (p *Publication) deferEntries(planned []*plannedEntry, sendsMessages bool) {
+func (p *Publication) deferEntries(planned []*plannedEntry, published uint64, sendsMessages bool) {
 	var blocking *plannedEntry
 	blockedSequence, lastClosed := uint64(math.MaxUint64), uint64(0)
 	for _, e := range planned {
-		switch first := max(e.node.closeState.firstSequence, p.Sequence+1); {
+		switch first := max(e.node.closeState.firstSequence, published+1); {
 		case !e.isNew || e.IsLog:
 		case !e.isOverwritten():
 			lastClosed = max(lastClosed, e.sequence)

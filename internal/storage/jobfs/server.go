@@ -33,6 +33,8 @@ type ServerConfig struct {
 	Base *livebase.Reader
 	// ReadLaterOutput, if set, calls read with the directory image of an output that the job had before it was resumed from Image.
 	ReadLaterOutput func(read func(sparse.Reader) error) error
+	// EarlierPublication applies to that output, and without one to Image.
+	EarlierPublication EarlierPublication
 	// UnlistedPaths are the true paths of the directories whose listings omit what only their live base has.
 	UnlistedPaths []string
 	// ScratchDirectory holds the server's writes since the last accepted snapshot, in an unlinked file.
@@ -133,12 +135,29 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.storage = startServerStorage(s.ctx, blockmap.Backing{Scratch: scratch, Image: config.Image}, config.SharedInputs, s.fail)
 	s.mu.Lock()
-	err = s.openBase(ctx, config.Image, saved)
+	err = s.continueFrom(ctx, config.Image, saved)
 	if s.mu.Unlock(); err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+// continueFrom follows the decoding of saved.
+func (s *Server) continueFrom(ctx context.Context, image sparse.Reader, saved *jobfspb.Tree) error {
+	later, err := s.readLaterOutput(ctx)
+	if err != nil {
+		return err
+	}
+	// With a live base, the host's renames are replayed first.
+	if s.continueSequences(later); later == nil || !s.tree.HasLiveBase {
+		s.renumberUndoneChanges(later)
+	}
+	if err := s.openBase(ctx, image, saved, later); err != nil {
+		return err
+	}
+	s.restorePublication()
+	return nil
 }
 
 // Close closes all connections and deletes the scratch file. Afterwards the image is no longer used.

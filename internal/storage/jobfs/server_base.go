@@ -144,9 +144,10 @@ func (s *Server) updateBaseAttributes(c *call, node *Inode) error {
 
 // updateBaseEntry brings the entry name of directory up to date, unless it is the job's own.
 func (s *Server) updateBaseEntry(c *call, directory *Inode, name string) error {
-	if entry := directory.Children.ByName[name]; entry != nil && entry.Child.mayBeRenamedByHost() {
-		if err := s.updateBaseAttributes(c, entry.Child); err != nil || entry.Child != nil {
-			return ignoreGuestError(err) // The job's own directory exists whatever the base says.
+	if entry := directory.Children.ByName[name]; entry != nil && s.mayFollowHost(entry.Child) {
+		// The job's own directory exists even if the base cannot be examined.
+		if err := ignoreGuestError(s.updateBaseAttributes(c, entry.Child)); err != nil || entry.Child != nil {
+			return err
 		}
 	} else if entry != nil && !entry.isBase {
 		if err := s.checkPublishedEntry(c, entry); err != nil || entry.Child != nil {
@@ -159,6 +160,11 @@ func (s *Server) updateBaseEntry(c *call, directory *Inode, name string) error {
 		return nil
 	}
 	return s.applyBaseQuery(c, baseQuery{node: directory, name: name})
+}
+
+// mayFollowHost reports whether node is a directory of the job's state that the host's rename or removal may affect.
+func (s *Server) mayFollowHost(node *Inode) bool {
+	return node.mayBeRenamedByHost() || s.mayBeHandedOver(node)
 }
 
 // updateBaseListing brings all entries of directory up to date.
@@ -181,6 +187,11 @@ func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
 	if err := s.followHostRename(c, node, result); err != nil {
 		return err
 	}
+	if node.Children != nil && !node.canRepresent(result.status) {
+		if err := s.dropHandedOverDirectory(c, node); err != nil {
+			return err
+		}
+	}
 	switch isReference := node.Children == nil && len(node.Links) > 0 && node.getParent().Base == nil; {
 	case node.canRepresent(result.status), isReference && !node.Base.isOpen() && result.status != nil && dirformat.IsRegular(result.status.Mode):
 		s.tree.applyStatus(node, node.Base.getPath(), result.status)
@@ -202,7 +213,7 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 	directory := query.node
 	if query.isListing {
 		for _, entry := range slices.Collect(directory.Children.iterateAfter(0)) {
-			if entry.Child != nil && entry.Child.mayBeRenamedByHost() && !entry.Child.isSameDirectory(result.entries[entry.Name]) {
+			if entry.Child != nil && s.mayFollowHost(entry.Child) && !entry.Child.isSameDirectory(result.entries[entry.Name]) {
 				if err := ignoreGuestError(s.updateBaseAttributes(c, entry.Child)); err != nil {
 					return err
 				}
@@ -224,6 +235,9 @@ func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) 
 		}
 	}
 	if err := s.dropBaseLinks(c, outdated); err != nil {
+		return err
+	}
+	if err := s.retirePublishedWhiteouts(c, directory, result); err != nil {
 		return err
 	}
 	s.evictBaseLinks()

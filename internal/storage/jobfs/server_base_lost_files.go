@@ -143,7 +143,10 @@ func (s *Server) findRenamedFile(c *call, file *jobfspb.BaseReference) (parent *
 	if parent, _, err = s.lookUpTruePath(c, tops, path.Dir(truePath)); err != nil || parent == nil || parent.Children == nil || parent.Base == nil {
 		return nil, "", ignoreGuestError(err)
 	}
-	return parent, path.Base(truePath), ignoreGuestError(s.updateBaseEntry(c, parent, path.Base(truePath)))
+	if err := ignoreGuestError(s.updateBaseEntry(c, parent, path.Base(truePath))); err != nil || parent.isUnlinked() {
+		return nil, "", err
+	}
+	return parent, path.Base(truePath), nil
 }
 
 // lookUpNearestDirectory returns the last directory on the way to jobPath, and whether that is its parent.

@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -86,12 +87,16 @@ func (s *Server) followHostRename(c *call, node *Inode, result *baseResult) erro
 		return err
 	}
 	if parent == nil {
+		if err := s.dropHandedOverDirectory(c, node); err != nil {
+			return err
+		}
 		// The directory was removed, so the job's stands for the next one at its path.
-		base.reference, node.record = &jobfspb.BaseReference{Path: base.reference.Path}, nil
+		base.reference, base.wasRemoved, node.record = &jobfspb.BaseReference{Path: base.reference.Path}, true, nil
 		return nil
 	}
-	if !node.canMoveTo(parent, name) {
-		return newBothPathsError(node, path.Join(parent.Base.getPath(), name))
+	// The job may have removed or renamed the directory under its new name.
+	if !node.canMoveTo(parent, name) || slices.Contains(parent.Children.Whiteouts[name].GetFingerprints(), ComputeVersionFingerprint(node.describeVersion())) {
+		return cmp.Or(s.dropHandedOverDirectory(c, node), newBothPathsError(node, path.Join(parent.Base.getPath(), name)))
 	}
 	if c.base.pendingCount > 0 {
 		return errDeferred

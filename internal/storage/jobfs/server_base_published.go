@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
@@ -16,6 +17,8 @@ import (
 // changed or removed the file, the copy is superseded: the job's state forgets the path, and an ordinary base link takes its place.
 // See journal/live-base.md.
 
+const permissionBits = 0o777
+
 // isPublishedVersion reports whether n has not changed since watchPublishedFiles selected it.
 func (n *Inode) isPublishedVersion() bool {
 	return n.sharing != nil && n.sharing.publishedSequence > 0 && max(n.closeState.sequence, n.closeState.changeSequence) <= n.sharing.publishedSequence
@@ -23,27 +26,41 @@ func (n *Inode) isPublishedVersion() bool {
 
 // findPublishedSequence returns the sequence of the version of entry if a publication has written that to the base, or 0.
 func (s *Server) findPublishedSequence(entry *Link) uint64 {
-	node, published, paths := entry.Child, s.publication.published, s.config.PublishedPaths
+	node := entry.Child
 	if entry.Parent.Base == nil || entry.isBase || !dirformat.IsRegular(node.Mode) && !dirformat.IsSymlink(node.Mode) || node.Mode&dirformat.ModeUnreadable != 0 {
 		return 0
 	}
-	sequence := max(node.closeState.sequence, entry.sequence)
-	for directory := entry.Parent; len(directory.Links) > 0; directory = directory.getParent() {
+	if sequence := max(node.closeState.sequence, entry.findPathSequence()); node.closeState.changeSequence <= s.publication.published && s.isWrittenToBase(entry, sequence) {
+		return sequence
+	}
+	return 0
+}
+
+// findPathSequence returns the sequence at which l got its path.
+func (l *Link) findPathSequence() uint64 {
+	sequence := l.sequence
+	for directory := l.Parent; len(directory.Links) > 0; directory = directory.getParent() {
 		sequence = max(sequence, directory.Links[0].sequence)
 	}
-	if sequence == 0 || max(sequence, node.closeState.changeSequence) > published {
-		return 0
+	return sequence
+}
+
+// numberLinkedInputs follows recordNewName for node. Its other names are the host's again once the new one is published.
+func (s *Server) numberLinkedInputs(node *Inode) {
+	for _, entry := range node.Links {
+		if s.publication.isTracking && entry.sequence == 0 && entry.isInputOfBase() && node.Version == 0 {
+			entry.sequence, node.record = s.tree.lastSequence, nil
+		}
+	}
+}
+
+// isWrittenToBase reports whether a publication has written the change of entry with sequence to its true path.
+func (s *Server) isWrittenToBase(entry *Link, sequence uint64) bool {
+	if !s.publication.includes(sequence) {
+		return false
 	}
 	jobPath := entry.getJobPath()
-	if !paths.contains(jobPath) && (s.tree.allPathsSequence == 0 || published < s.tree.allPathsSequence) || slices.Contains(paths.Logs, jobPath) ||
-		paths.HasSeparateOutput && !dirformat.IsOutside(jobPath) || s.isPrivatePath(jobPath) ||
-		len(jobPath) > dirformat.MaxPathLength || strings.HasPrefix(jobPath, dirformat.PartialPutPrefix) {
-		return 0
-	}
-	if unwritten := s.publication.unwritten; sequence <= unwritten.Sequence && dirformat.IsCovered(unwritten.Paths, jobPath) {
-		return 0
-	}
-	return sequence
+	return s.isPublishedToBase(jobPath) && !slices.Contains(s.config.PublishedPaths.Logs, jobPath) && !s.publication.unwritten.contains(jobPath, sequence)
 }
 
 // watchPublishedFiles follows a publication. It recalls the leases on the new files, so that their lookups reach the server.
@@ -61,25 +78,28 @@ func (s *Server) watchPublishedFiles() {
 			}
 		}
 	}
+	for _, node := range s.tree.Inodes {
+		if node.Base.getReference().GetInode() == 0 && s.mayBeHandedOver(node) {
+			directories[node] = node.Base
+		}
+	}
 	s.identifyDirectories(directories)
 }
 
 // isSupersededBy reports whether status, which is nil for a missing file, is someone else's change of the published entry l.
 func (l *Link) isSupersededBy(status *livebase.Status) bool {
 	node := l.Child
-	// A publication writes no contents for a change of attributes, or for a hard link that was found after its file was published.
-	isUnwritten := l.IsInput && (node.Version == 0 && status == nil || (node.Version == 0 || len(node.Links) > 1) && status != nil && l.Parent.isWhitedOut(l.Name, status))
 	switch {
-	case isUnwritten:
-		return false
-	case status == nil:
+	case status == nil, node.hasOnlyAppends() && !node.hasPermissionsOf(status): // With other permissions than its input, the next append would replace the file.
 		return true
-	case dirformat.IsSymlink(node.Mode):
-		return !bytes.Equal(status.SymlinkTarget, node.symlinkTarget)
+	case l.IsInput && (node.Version == 0 || len(node.Links) > 1) && l.Parent.isWhitedOut(l.Name, status):
+		// A publication writes no contents for a change of attributes, or for a hard link that was found after its file was published.
+		return false
+	case !bytes.Equal(status.SymlinkTarget, node.symlinkTarget), status.LinkCount > uint32(len(node.Links)):
+		return true
 	}
-	// Only the owner of a file can set its time after an append.
-	return !dirformat.IsRegular(status.Mode) || status.Size != node.size ||
-		!node.hasOnlyAppends() && !dirformat.IsStoredTime(time.Unix(0, status.ModificationTime), node.modificationTime)
+	// An append to another user's file leaves another time. The base's version then takes the place of the job's equal one.
+	return (status.Mode^node.Mode)&unix.S_IFMT != 0 || status.Size != node.size || !dirformat.IsStoredTime(time.Unix(0, status.ModificationTime), node.modificationTime)
 }
 
 // checkPublishedEntries is checkPublishedEntry for the entries of directory that differ from listing.
@@ -118,8 +138,10 @@ func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
 		result, err := s.examineBase(c, query)
 		if errors.Is(err, errDeferred) {
 			return err
-		} else if err != nil || !entry.isSupersededBy(result.entries[entry.Name]) {
+		} else if err != nil {
 			return nil //nolint:nilerr // The job's copy stays valid if the base cannot be examined.
+		} else if status := result.entries[entry.Name]; !entry.isSupersededBy(status) {
+			return adoptPermissions(c, node, status)
 		}
 		if err := s.followHostRename(c, directory, result); err != nil {
 			return err
@@ -140,6 +162,25 @@ func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
 	return nil
 }
 
+// adoptPermissions gives node, a published file, the permissions that someone else has set, so that the job's next version keeps them.
+func adoptPermissions(c *call, node *Inode, status *livebase.Status) error {
+	if node.hasPermissionsOf(status) {
+		return nil
+	}
+	if c.base.pendingCount > 0 {
+		return errDeferred
+	}
+	if err := prepareChange(c, node); err != nil {
+		return err
+	}
+	node.Mode, node.record = node.Mode&^permissionBits|status.Mode&permissionBits, nil
+	return nil
+}
+
+func (n *Inode) hasPermissionsOf(status *livebase.Status) bool {
+	return (n.Mode^status.Mode)&permissionBits == 0
+}
+
 // supersedeEntry removes entry together with its input and its whiteout, so that no later output changes the path.
 func (s *Server) supersedeEntry(entry *Link) {
 	node := entry.Child
@@ -150,6 +191,6 @@ func (s *Server) supersedeEntry(entry *Link) {
 	s.tree.addBaseInput(input)
 	s.tree.removeWhiteout(entry.Parent, entry.Name)
 	s.tree.removeBaseLink(entry)
-	node.sharing.isSuperseded = node.isUnlinked()
+	node.getSharing().isSuperseded = node.isUnlinked()
 	s.retainReplacedInode(node)
 }

@@ -21,8 +21,8 @@ import (
 // ErrBaseChanged reports that a live base lacks something that the job needs to continue from its checkpoint. A restart would fail again.
 var ErrBaseChanged = errors.New("a live base has changed")
 
-// openBase connects the loaded tree to its live bases.
-func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfspb.Tree) error {
+// openBase connects the loaded tree to its live bases. later is the result of readLaterOutput.
+func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfspb.Tree, later *Tree) error {
 	if !s.tree.HasLiveBase {
 		return nil
 	}
@@ -56,8 +56,8 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 		}
 	}
 	// The later output may have replaced an open file, whose inode then gets the original.
-	if s.recordPendingAppends(saved); s.config.ReadLaterOutput != nil {
-		if err := s.config.ReadLaterOutput(func(later sparse.Reader) error { return s.hideLaterOutput(ctx, later, manifest.Id) }); err != nil {
+	if s.recordPendingAppends(saved); later != nil {
+		if err := s.hideLaterOutput(ctx, later, manifest.Id); err != nil {
 			return err
 		}
 	}
@@ -71,16 +71,13 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 	return nil
 }
 
-// hideLaterOutput makes the live bases look as if neither image, a later state of this job, nor any output that was rolled back before it had been written to them.
-func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, inputID string) error {
-	later, _, err := ReadTree(ctx, image)
-	if err != nil {
-		return err
-	}
+// hideLaterOutput makes the live bases look as if neither later, a later state of this job, nor any output that was rolled back before it had been written to them.
+func (s *Server) hideLaterOutput(ctx context.Context, later *Tree, inputID string) error {
 	moves, err := s.replayHostRenames(ctx, later)
 	if err != nil {
 		return err
 	}
+	s.renumberUndoneChanges(later)
 	s.tree.setUndoneChanges(s.tree.listUndoneChanges(later))
 	s.reverseReplayedMoves(ctx, moves)
 	importTimes := map[string]int64{}
@@ -96,13 +93,13 @@ func (s *Server) hideLaterOutput(ctx context.Context, image sparse.Reader, input
 		jobPath := string(change.Path)
 		parent, name := s.tree.FindDirectory(path.Dir(jobPath)), path.Base(jobPath)
 		if parent == nil && change.Outputs != nil {
-			byRemovedDirectory[path.Dir(jobPath)] = append(byRemovedDirectory[path.Dir(jobPath)], change.Outputs)
+			byRemovedDirectory[path.Dir(jobPath)] = append(byRemovedDirectory[path.Dir(jobPath)], s.renumberWhiteout(change.Outputs))
 		}
 		if parent == nil || parent.Base == nil {
 			continue
 		}
 		if change.Outputs != nil {
-			s.tree.AddWhiteout(parent, change.Outputs)
+			s.tree.AddWhiteout(parent, s.renumberWhiteout(change.Outputs))
 		}
 		if existing := parent.Children.ByName[name]; change.Input.GetFirstChangeTime() > importTimes[jobPath] && (existing == nil || existing.isBase) {
 			err := s.restoreBaseInput(ctx, parent, change, inputID)
@@ -210,6 +207,9 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *Inode, change *jo
 		existing = s.tree.addBaseLinkTo(linked, parent, name, original)
 	}
 	node := existing.Child
+	if s.publication.isTracking {
+		existing.sequence, node.record = s.tree.takeSequence(), nil
+	}
 	if node.Children != nil {
 		s.tree.applyStatus(node, truePath, original)
 		s.tree.importDirectory(node)

@@ -40,6 +40,9 @@ func (s *Server) findEntry(c *call, parent *Inode, name []byte, requiredAccess u
 	if err := s.updateBaseEntry(c, parent, string(name)); err != nil {
 		return nil, err
 	}
+	if parent.isUnlinked() { // The host has removed it.
+		return nil, wire.GuestError(unix.ESTALE)
+	}
 	return parent.Children.ByName[string(name)], nil
 }
 
@@ -180,6 +183,7 @@ func (s *Server) createHardLink(c *call, create *jobfspb.CreateLink) error {
 	s.tree.beginEntryChange(c.node, string(create.Name))
 	s.tree.addLink(c.node, string(create.Name), target, time.Now().UnixNano())
 	s.recordNewName(c.node, create.Name)
+	s.numberLinkedInputs(target)
 	s.updateFollowers(c.node, create.Name, target.changeTime)
 	return s.describeInode(c, target)
 }
@@ -235,7 +239,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	if err != nil {
 		return err
 	}
-	if source == nil || target == nil && rename.Exchange {
+	if source == nil || source.Child == nil || target == nil && rename.Exchange {
 		return wire.GuestError(unix.ENOENT)
 	}
 	moved := source.Child
@@ -291,6 +295,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	}
 	s.tree.attachBase(newParent.Children.ByName[string(rename.NewName)])
 	s.recordNewName(newParent, rename.NewName)
+	s.numberLinkedInputs(moved)
 	s.updateFollowers(newParent, rename.NewName, now)
 	s.updateFollowers(c.node, rename.Name, now)
 	s.announceRename(c, moved)

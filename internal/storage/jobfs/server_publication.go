@@ -4,6 +4,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
@@ -154,14 +155,24 @@ func (s *Server) recordRemoval(entry *Link) {
 
 // isRemovalPublished reports whether a publication has applied the job's newest removal of name in directory, with all that was below it.
 func (s *Server) isRemovalPublished(directory *Inode, name string) bool {
-	sequence, jobPath, p := directory.Children.Whiteouts[name].GetSequence(), path.Join(directory.GetJobPath(), name), s.publication
-	paths := s.config.PublishedPaths
-	if sequence == 0 || sequence > p.published || !paths.contains(jobPath) && (s.tree.allPathsSequence == 0 || p.published < s.tree.allPathsSequence) ||
-		paths.HasSeparateOutput && !dirformat.IsOutside(jobPath) || s.isPrivatePath(jobPath) {
+	sequence := directory.Children.Whiteouts[name].GetSequence()
+	if !s.publication.includes(sequence) {
 		return false
 	}
-	return !p.unwritten.contains(jobPath, sequence) &&
-		(sequence > p.unwritten.Sequence || !slices.ContainsFunc(p.unwritten.Paths, func(unwritten []byte) bool { return isAtOrBelow(string(unwritten), jobPath) }))
+	jobPath := path.Join(directory.GetJobPath(), name)
+	return s.isPublishedToBase(jobPath) && !s.publication.unwritten.overlaps(jobPath, sequence)
+}
+
+// includes is false for 0, which is no sequence.
+func (p *publicationState) includes(sequence uint64) bool {
+	return sequence > 0 && sequence <= p.published
+}
+
+// isPublishedToBase reports whether the publications so far have written their changes of jobPath to its true path.
+func (s *Server) isPublishedToBase(jobPath string) bool {
+	paths := s.config.PublishedPaths
+	return (paths.contains(jobPath) || s.publication.includes(s.tree.allPathsSequence)) && (!paths.HasSeparateOutput || dirformat.IsOutside(jobPath)) &&
+		!s.isPrivatePath(jobPath) && len(jobPath) <= dirformat.MaxPathLength && !strings.HasPrefix(jobPath, dirformat.PartialPutPrefix)
 }
 
 // recordCompletion makes the current state of node a version to publish, at the position of sequence.
@@ -312,6 +323,12 @@ type UnwrittenVersions struct {
 
 func (v UnwrittenVersions) contains(jobPath string, sequence uint64) bool {
 	return sequence <= v.Sequence && dirformat.IsCovered(v.Paths, jobPath)
+}
+
+// overlaps is contains for jobPath or any path below it.
+func (v UnwrittenVersions) overlaps(jobPath string, sequence uint64) bool {
+	return v.contains(jobPath, sequence) ||
+		sequence <= v.Sequence && slices.ContainsFunc(v.Paths, func(unwritten []byte) bool { return isAtOrBelow(string(unwritten), jobPath) })
 }
 
 // RecordPublication takes the Sequence of the job's newest PublicationResult, and what any publication may not have written at its path.

@@ -89,7 +89,7 @@ type Tree struct {
 	freeSlots     []uint32
 	metadataBytes int
 	// These are the fields of jobfspb.Tree.
-	lastSequence, allPathsSequence uint64
+	lastSequence, allPathsSequence, publishedSequence uint64
 	// followers is indexed by the followed directory and name. It keeps removed entries.
 	followers map[uint64]map[string][]*Link
 	// HasLiveBase means that some directory has had one. baseInputs is jobfspb.Tree.BaseInputs, in which a later entry replaces an earlier one.

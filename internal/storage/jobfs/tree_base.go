@@ -41,6 +41,8 @@ type baseState struct {
 	file *os.File
 	// seenPublication is publicationState.published at the start of the newest examination that found a directory at its path.
 	seenPublication uint64
+	// wasRemoved means that the server has seen a directory at its path, and then missed it.
+	wasRemoved bool
 	// waiters are executed again when the opening or copying that isBusy announces has ended.
 	isBusy  bool
 	waiters []*call
@@ -170,31 +172,6 @@ func (n *Inode) IsCreatedDirectory() bool {
 
 // isInputOfBase reports whether l has been imported at its current path.
 func (l *Link) isInputOfBase() bool { return l.IsInput && l.Parent.Base != nil }
-
-// extendSavedTimes precedes each encoding of n, from which the job's output may be written.
-func (n *Inode) extendSavedTimes() {
-	saved := n.live.GetSavedTimes()
-	if n.Base != nil && !n.IsCreatedDirectory() || saved != nil && (n.Children != nil || isWithinTimes(saved, n.modificationTime)) {
-		return
-	}
-	n.updateLiveState(func(live *jobfspb.LiveState) {
-		live.SavedTimes = joinTimes(saved, &jobfspb.TimeRange{First: n.modificationTime, Last: n.modificationTime})
-	})
-}
-
-func isWithinTimes(times *jobfspb.TimeRange, instant int64) bool {
-	return times != nil && times.First <= instant && instant <= times.Last
-}
-
-func joinTimes(a, b *jobfspb.TimeRange) *jobfspb.TimeRange {
-	switch {
-	case a == nil:
-		return b
-	case b == nil:
-		return a
-	}
-	return &jobfspb.TimeRange{First: min(a.First, b.First), Last: max(a.Last, b.Last)}
-}
 
 // ComputeVersionFingerprint identifies a version without its contents. It differs from every result of computeFingerprint.
 func ComputeVersionFingerprint(version *jobfspb.Entry) uint64 {

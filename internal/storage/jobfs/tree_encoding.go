@@ -19,7 +19,7 @@ func (t *Tree) Encode() *jobfspb.Tree {
 	saved := &jobfspb.Tree{LastInode: t.lastInode, BaseInputs: slices.Clip(t.baseInputs), HasBaseLocks: t.hasBaseLocks, Inodes: make([]*jobfspb.Inode, 0, len(t.Inodes))}
 	saved.LastSequence, saved.AllPathsSequence, saved.UndoneChanges = t.lastSequence, t.allPathsSequence, t.undoneChanges
 	saved.InputMountPoint, saved.DirectoryMoves = t.inputMountPoint, t.directoryMoves
-	saved.LockedReads = t.encodeLockedReads()
+	saved.LockedReads, saved.PublishedSequence = t.encodeLockedReads(), t.publishedSequence
 	for _, node := range t.Inodes {
 		// Opening or closing an unlinked inode, or a file of a live base, changes its record without resetting it.
 		if node.record == nil || node.isUnlinked() || node.Base.isOpen() {
@@ -60,7 +60,7 @@ func WriteTree(ctx context.Context, writer sparse.Writer, saved *jobfspb.Tree) e
 
 func decodeTree(saved *jobfspb.Tree) (*Tree, error) {
 	t := &Tree{Inodes: make(map[uint64]*Inode, len(saved.Inodes)), lastInode: saved.LastInode, lastSequence: saved.LastSequence, allPathsSequence: saved.AllPathsSequence}
-	t.hasBaseLocks = saved.HasBaseLocks
+	t.hasBaseLocks, t.publishedSequence = saved.HasBaseLocks, saved.PublishedSequence
 	t.inputMountPoint, t.directoryMoves = saved.InputMountPoint, saved.DirectoryMoves
 	t.setUndoneChanges(saved.UndoneChanges)
 	for _, version := range saved.LockedReads {

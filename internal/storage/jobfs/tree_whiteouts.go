@@ -5,7 +5,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -42,6 +41,9 @@ func (t *Tree) addNestedWhiteouts(byDirectory map[string][]*jobfspb.Whiteout) {
 		byParent := map[string][]*jobfspb.Whiteout{}
 		for jobPath, children := range byDirectory {
 			whiteout := &jobfspb.Whiteout{Name: []byte(path.Base(jobPath)), Children: joinWhiteoutLists(children, nil)}
+			for _, child := range children {
+				whiteout.Sequence = max(whiteout.Sequence, child.Sequence)
+			}
 			if parent := t.FindDirectory(path.Dir(jobPath)); parent == nil {
 				byParent[path.Dir(jobPath)] = append(byParent[path.Dir(jobPath)], whiteout)
 			} else if parent.Base != nil {
@@ -149,14 +151,8 @@ func hidesVersion(whiteout *jobfspb.Whiteout, status *livebase.Status) bool {
 	if whiteout == nil {
 		return false
 	}
-	if own := whiteout.OwnTimes; own != nil && !dirformat.IsDirectory(status.Mode) {
-		first := own.First
-		if status.ModificationTime%int64(time.Second) == 0 { // The file system may have no finer times.
-			first -= first % int64(time.Second)
-		}
-		if isWithinTimes(&jobfspb.TimeRange{First: first, Last: own.Last}, status.ModificationTime) {
-			return true
-		}
+	if !dirformat.IsDirectory(status.Mode) && isStoredWithinTimes(whiteout.OwnTimes, status.ModificationTime) {
+		return true
 	}
 	return slices.Contains(whiteout.Fingerprints, ComputeVersionFingerprint(describeBaseStatus(status))) ||
 		dirformat.IsDirectory(status.Mode) && slices.Contains(whiteout.Fingerprints, anyDirectoryFingerprint)

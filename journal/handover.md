@@ -1,0 +1,43 @@
+# Handing published paths back to the host
+
+**Problem.** The job's state hid a live base even after the base had the job's change. Only changed regular files were compared with the base. So a removal hid a returned
+file for good, a directory outlived its removal, and a resume wrote every product again. Seven reproducers showed it.
+
+**Invariant.** Once a publication has written the job's last change of a path, a lookup returns what the base has, unless the job has the file locked or open for writing.
+
+| State | When it is given up |
+|---|---|
+| A file or symbolic link | The base has another type, size, time or target, more hard links, or nothing. The exceptions for appends and for changes of attributes are gone. Other permissions are copied into the job's version instead, so that `gang fetch` and a resume still have that |
+| A whiteout | It hides something, and its removal is published. Its input goes with it |
+| A directory | The base lacks it or has another one, and everything at and below it is published. If the host has only renamed it, it moves as before, unless the job has used the new name |
+
+Each is decided by an examination that bypasses the cache of NFS and begins after the publication.
+
+Retiring all whiteouts at the publication was rejected: a resume needs their inputs to restore what the job had removed. If the base has something at the path, that version stays anyway.
+
+Dropping a directory recalls every lease below it, also the requester's. A host with a delegation creates files without waiting for the server, and those would have no path.
+
+## Resumes
+
+| Option | Verdict |
+|---|---|
+| Start at sequence 0, as before | Consumed products return, and edits are displaced |
+| Keep the leader's sequence | Unsafe by itself: the replay reuses sequences, and the paths that the rolled-back run changed would count as published. It would also have to fall if that run's output is lost |
+| Keep it in the tree | Chosen |
+
+The leader still resets `Job.publication`, and attaches it to the output. The server compares the checkpoint with that output, numbers on from its last sequence, and gives a new
+one to each path that differs. `Tree.published_sequence` is stored in the same image as those numbers, so neither is ever used without the other. Exports take the higher of both sequences.
+A job that an earlier release has resumed has none, and publishes everything again, as it would have.
+
+A directory that the resumed job must follow through the host's rename is still published again as a whole.
+
+## Own versions
+
+A whiteout hid every modification time between the oldest and the newest saved version, which spans years after `cp -p`. It now has the exact times. Above 129 versions of a file
+it joins the closest ones. A file that the job only appends to keeps a range, because an append in place can leave the time of its transfer. Stored ranges have no gaps, and mean what they did.
+
+## What remains
+
+- A job that does not publish a path gets no acknowledgement, so its whiteouts and its own versions stay.
+- A file that is open for writing or locked stays the job's. Its descriptors must keep one version, and the output replaces files by inode.
+- A copy with the same size and time is taken for the job's version. Telling them apart needs the identity of each written file, which the server does not get.
