@@ -38,15 +38,19 @@ func (j *TestJob) writeLiveOutputWithSteps(directory string, additions Additions
 func (j *TestJob) failAtStep(directory string, stepIndex int) bool {
 	_, err := j.writeLiveOutputWithSteps(directory, Additions{}, func() {
 		if stepIndex--; stepIndex == -1 {
-			for _, name := range Must(filepath.Glob(filepath.Join(directory, dirformat.TemporaryPrefix+"lease-*"))) {
-				Check(os.Rename(name, name+"-revoked"))
-			}
+			revokeLeases(directory)
 		}
 	})
 	if !errors.Is(err, transfer.ErrLeaseRevoked) {
 		Check(err)
 	}
 	return stepIndex < 0
+}
+
+func revokeLeases(directory string) {
+	for _, name := range Must(filepath.Glob(filepath.Join(directory, dirformat.TemporaryPrefix+"lease-*"))) {
+		Check(os.Rename(name, name+"-revoked"))
+	}
 }
 
 func (j *TestJob) runAndCheckpoint(t *testing.T, script string) {

@@ -51,6 +51,15 @@ func TestRestoredProductIsRemovedOnlyOnce(t *testing.T) {
 	ExpectTree(t, j.WorkingDirectory, expected)
 }
 
+func TestRemovalIsNotRepeatedInARenamedDirectory(t *testing.T) {
+	base := CreateFiles(t.TempDir(), map[string]string{"old/order": "first"})
+	j := StartLiveJob(t, base)
+	j.runAndWriteOutput(t, "rm old/order", false)
+	RunOnHost(base, "mv old new; echo second >new/order")
+	j.runAndWriteOutput(t, "ls", true)
+	ExpectTree(t, base, map[string]string{"new": "directory 755", "new/order": `644 "second\n"`})
+}
+
 func TestRestoredInputThatTheJobHasNotSeenKeepsABackup(t *testing.T) {
 	base := CreateFiles(t.TempDir(), map[string]string{"levels": "january"})
 	j := StartLiveJob(t, base)
@@ -184,4 +193,56 @@ func TestDisplacedFileReturnsWhenTheJobsIsRolledBack(t *testing.T) {
 	Must(ApplyWithLease(j.MergeImages(), output, transfer.ApplyOptions{}, nil))
 	Must(ApplyWithLease(final, output, transfer.ApplyOptions{IsFinal: true}, nil))
 	ExpectTree(t, output, map[string]string{"restart": `644 "previous"`})
+}
+
+// Whatever a consumer takes after a step of a writer that fails there, it gets each product once.
+func TestInterruptedPublicationDeliversEachProductOnce(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	j.mounts[0].RunScript(t, "mkdir out staging; echo 1 >out/a; echo 2 >>out/b; echo 3 >staging/c; echo 4 >staging/d; mv staging out/day; echo 5 >out/e")
+	j.Checkpoint(j.mounts...)
+	publish := func(directory string, onStep func()) error {
+		_, err := j.writeLiveOutputWithSteps(directory, Additions{Publication: &Publication{Paths: j.publishedPaths}}, onStep)
+		return err
+	}
+	for _, deletesTemporaryFiles := range []bool{false, true} {
+		for stepIndex, hasStep := 0, true; hasStep; stepIndex++ {
+			directory, archive, remainingCount := t.TempDir(), t.TempDir(), stepIndex
+			_ = publish(directory, func() {
+				if remainingCount--; remainingCount == -1 {
+					revokeLeases(directory)
+				}
+			})
+			hasStep = remainingCount < 0
+			script := fmt.Sprintf(`for name in out/*; do [ ! -e $name ] || mv $name %s; done`, archive)
+			if deletesTemporaryFiles {
+				script += "; rm -rf out/.gang-partial-*"
+			}
+			RunOnHost(directory, script)
+			Check(publish(directory, func() {}))
+			var names []string
+			for _, top := range []string{directory + "/out", archive} {
+				names = slices.Concat(names, Must(filepath.Glob(top+"/*")), Must(filepath.Glob(top+"/day/*")))
+			}
+			lines := strings.Fields(listSortedLines(names...))
+			if deletesTemporaryFiles {
+				lines = slices.Compact(lines)
+			}
+			ExpectEqual(t, fmt.Sprint("the products after step ", stepIndex), strings.Join(lines, " "), "1 2 3 4 5")
+		}
+	}
+}
+
+func TestRenamedAndEmptyDirectoriesAppearInOrder(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	j.mounts[0].RunScript(t, "mkdir -p staging/deep staging/empty; echo 1 >first; echo 2 >staging/deep/a; mv staging day; echo 3 >day/late; mkdir done; echo 4 >last")
+	j.Checkpoint(j.mounts...)
+	var states []string
+	Must(j.writeLiveOutputWithSteps(j.WorkingDirectory, Additions{Publication: &Publication{Paths: j.publishedPaths}}, func() {
+		states = append(states, strings.Join(slices.DeleteFunc([]string{"first", "day", "day/deep/a", "day/empty", "day/late", "done", "last"}, func(name string) bool {
+			_, err := os.Lstat(filepath.Join(j.WorkingDirectory, name))
+			return err != nil
+		}), " "))
+	}))
+	const day = "first day day/deep/a day/empty"
+	ExpectEqual(t, "the states", strings.Join(slices.Compact(states), ", "), ", first, "+day+", "+day+" day/late, "+day+" day/late done, "+day+" day/late done last")
 }

@@ -68,6 +68,8 @@ func listPlannedEntries(current *Tree, entries []*jobfspb.Entry) []*plannedEntry
 			parent := directories[path.Dir(name)]
 			named := parent.node.Children.ByName[path.Base(name)]
 			p.node, p.sequence = named.Child, max(parent.sequence, named.sequence, named.Child.closeState.sequence)
+			// Only a rename gives a directory its name after one of its entries.
+			parent.IsRenamed = parent.IsRenamed || len(parent.node.Links) > 0 && named.sequence < parent.node.Links[0].sequence
 		}
 		if planned[index] = p; p.node.Children != nil {
 			directories[name] = p
@@ -201,7 +203,7 @@ func orderEntries(planned []*plannedEntry, finder *changeFinder) {
 		linkedInputs[node] = entry.LinkedInput
 	}
 	for index, e := range planned {
-		if finder.Changes.Entries[index] = e.Entry; !dirformat.IsRegular(e.Mode) {
+		if finder.Changes.Entries[index], e.Sequence = e.Entry, e.sequence; !dirformat.IsRegular(e.Mode) {
 			continue
 		}
 		if e.HardLinkTarget = nil; e.IsOmitted {

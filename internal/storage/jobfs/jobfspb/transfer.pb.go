@@ -920,10 +920,9 @@ func (x *OutputRecord_Conflict) GetBackupPath() []byte {
 
 type InstallIntent_Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A local path, with the inode number and link count that it has until then.
+	// A local path, with the inode number that it has until then.
 	TemporaryPath []byte `protobuf:"bytes,1,opt,name=temporary_path,json=temporaryPath,proto3" json:"temporary_path,omitempty"`
 	Inode         uint64 `protobuf:"fixed64,2,opt,name=inode,proto3" json:"inode,omitempty"`
-	LinkCount     uint64 `protobuf:"varint,3,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
 	// What OutputRecord.applied_removals gets once it is in place.
 	Keys          []uint64 `protobuf:"fixed64,4,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -970,13 +969,6 @@ func (x *InstallIntent_Item) GetTemporaryPath() []byte {
 func (x *InstallIntent_Item) GetInode() uint64 {
 	if x != nil {
 		return x.Inode
-	}
-	return 0
-}
-
-func (x *InstallIntent_Item) GetLinkCount() uint64 {
-	if x != nil {
-		return x.LinkCount
 	}
 	return 0
 }
@@ -1065,15 +1057,13 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\bConflict\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x1f\n" +
 	"\vbackup_path\x18\x02 \x01(\fR\n" +
-	"backupPath\"\xbd\x01\n" +
+	"backupPath\"\xa4\x01\n" +
 	"\rInstallIntent\x124\n" +
-	"\x05items\x18\x01 \x03(\v2\x1e.gang.jobfs.InstallIntent.ItemR\x05items\x1av\n" +
+	"\x05items\x18\x01 \x03(\v2\x1e.gang.jobfs.InstallIntent.ItemR\x05items\x1a]\n" +
 	"\x04Item\x12%\n" +
 	"\x0etemporary_path\x18\x01 \x01(\fR\rtemporaryPath\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12\x1d\n" +
-	"\n" +
-	"link_count\x18\x03 \x01(\x04R\tlinkCount\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\x06R\x04keysB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
+	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12\x12\n" +
+	"\x04keys\x18\x04 \x03(\x06R\x04keysJ\x04\b\x03\x10\x04B=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
 
 var (
 	file_internal_storage_jobfs_jobfspb_transfer_proto_rawDescOnce sync.Once

@@ -139,7 +139,8 @@ func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options App
 	for _, version := range changes.Superseded {
 		a.supersededVersions[string(version.GetPath())] = append(a.supersededVersions[string(version.GetPath())], version)
 	}
-	a.isOmittedPath, a.isRefusedRemoval, a.isChangedRelink, a.isClaimed = map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}
+	a.isOmittedPath, a.isRefusedRemoval, a.isSkipped, a.isClaimed = map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}
+	a.hasWrittenChildren, a.stagedDirectories = map[string]bool{}, map[string]*stagedEntry{}
 	a.syncs.SetLimit(1)
 	if a.record, err = l.loadRecord(); err == nil {
 		err = a.finishTransfer(a.applyStream())
@@ -193,8 +194,13 @@ type applier struct {
 	statusesBeforeAppend map[fileIdentity]fs.FileInfo
 	// isOmittedPath has the local paths whose removal or update is left to a later transfer, and isRefusedRemoval those with a warning.
 	isOmittedPath, isRefusedRemoval map[string]bool
-	// These are the results of findChangedRelinks and findClaims.
-	isChangedRelink, isClaimed map[string]bool
+	// These are the results of findSkippedEntries and findClaims.
+	isSkipped, hasWrittenChildren, isClaimed map[string]bool
+	// stagedDirectories has, by local path, the renamed directories that still have temporary names.
+	stagedDirectories map[string]*stagedEntry
+	// intentPaths has the sentinels and then the intent. installedKeys has the keys of the staged entries that are in place.
+	intentPaths   []string
+	installedKeys []uint64
 	// attributeKeys become part of outputRecord.appliedChanges once the transfer is complete.
 	attributeKeys []uint64
 	// keepsInputs is set if the record could not be saved.
@@ -208,11 +214,14 @@ type applier struct {
 
 // finishTransfer follows applyStream, whose result is err.
 func (a *applier) finishTransfer(err error) error {
-	for _, temporaryPath := range a.temporaryPaths {
-		_ = a.root.Remove(temporaryPath)
-	}
 	for _, file := range a.unlinkedFiles {
 		_ = file.Close()
+	}
+	if a.recordInstalledEntries(err) {
+		for _, temporaryPath := range a.temporaryPaths {
+			_ = a.root.Remove(temporaryPath)
+		}
+		a.removeStagedDirectories()
 	}
 	for localPath, modificationTime := range a.finalTimes {
 		if a.lease.checkValidity() == nil {
@@ -249,16 +258,17 @@ func (a *applier) applyStream() error {
 	if a.planInputMove(); a.inputMove.isDone {
 		return a.discardStream()
 	}
-	if err := a.followDirectoryMoves(); err != nil {
+	newMoves := a.changes.DirectoryMoves[min(a.record.followedMoveCount, len(a.changes.DirectoryMoves)):]
+	if err := a.followDirectoryMoves(newMoves); err != nil {
 		return err
 	}
 	a.repeatConflicts()
 	a.mergeLaterChanges()
-	a.forgetUndoneChanges()
+	a.forgetUndoneChanges(newMoves)
 	a.forgetEndedTails()
 	a.dropOmittedChanges()
 	a.dropProtectedRemovals()
-	a.findChangedRelinks()
+	a.findSkippedEntries()
 	a.findClaims()
 	if err := a.recordIntent(); err != nil {
 		return err
@@ -323,9 +333,16 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	if entry.IsOmitted {
 		return nil
 	}
-	if a.options.LaterChanges.isSuperseded(string(entry.Path)) || a.isChangedRelink[string(entry.Path)] {
+	if a.options.LaterChanges.isSuperseded(string(entry.Path)) || a.isSkipped[string(entry.Path)] {
 		return a.skipEntry(entry)
 	}
+	if a.deferEmptyDirectory(entry) {
+		return nil
+	}
+	return a.writeSelectedEntry(entry)
+}
+
+func (a *applier) writeSelectedEntry(entry *jobfspb.Entry) error {
 	if name := string(entry.Path); a.attachedRoots[name] && dirformat.IsDirectory(entry.Mode) {
 		existing, err := a.root.Lstat(name)
 		if err != nil {
@@ -419,7 +436,7 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 	if err := a.lease.checkValidity(); err != nil {
 		return err
 	}
-	kind, key, keepsMode := originCreated, computeDirectoryKey(entry), false
+	kind, key, keepsMode := originCreated, describeDirectory(entry).hashWithPath(string(entry.Path)), false
 	switch {
 	case existing == nil && localPath == string(entry.Path) && a.isRestoredLink(entry):
 		if err := a.root.Symlink(string(entry.SourceSymlinkTarget), localPath); err != nil {
@@ -429,12 +446,12 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 			return err
 		}
 		delete(a.isWritten, localPath)
-		return a.writeEntry(entry)
+		return a.writeSelectedEntry(entry)
 	case existing == nil:
-		if err := a.root.createUnmarkedDirectory(localPath); errors.Is(err, fs.ErrExist) {
+		if err := a.createDirectory(entry, localPath); errors.Is(err, fs.ErrExist) {
 			// Another job's transfer has created it meanwhile.
 			delete(a.isWritten, localPath)
-			return a.writeEntry(entry)
+			return a.writeSelectedEntry(entry)
 		} else if err != nil {
 			return err
 		}

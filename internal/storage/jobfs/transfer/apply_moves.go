@@ -14,8 +14,7 @@ import (
 // that learns of it carries them over. Later ones do not, because a file that the user then moves there is the user's.
 
 // followDirectoryMoves precedes every use of the marks and of the record.
-func (a *applier) followDirectoryMoves() error {
-	moves := a.changes.DirectoryMoves[min(a.record.followedMoveCount, len(a.changes.DirectoryMoves)):]
+func (a *applier) followDirectoryMoves(moves []*jobfspb.DirectoryMove) error {
 	if len(moves) == 0 {
 		return nil
 	}

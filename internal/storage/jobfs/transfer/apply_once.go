@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -13,48 +14,71 @@ import (
 // Each listing has all removals and changes of attributes since the job's start. The record has a key for each that is complete, so
 // that it is not repeated over what others have done since. A key stays for as long as the listings have its change.
 
-// computeRemovalKey tells an input from a later one that a live base has at the same path.
-func computeRemovalKey(input *jobfspb.Entry) uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "%x %x %s", input.FirstChangeTime, input.ModificationTime, input.Path))
+// changeDescription describes a change without its path, which the host may rename.
+type changeDescription string
+
+func (k changeDescription) hashWithPath(localPath string) uint64 {
+	return xxh3.HashString(string(k) + localPath)
 }
 
-// computeOutputRemovalKey needs no version, because a transfer that writes the path again lacks the removal.
+// describeRemoval tells an input from a later one that a live base has at the same path.
+func describeRemoval(input *jobfspb.Entry) changeDescription {
+	return changeDescription(fmt.Sprintf("%x %x ", input.FirstChangeTime, input.ModificationTime))
+}
+
+// describeOutputRemoval needs no version, because a transfer that writes the path again lacks the removal.
+func describeOutputRemoval(removal *jobfspb.Entry) changeDescription {
+	return changeDescription(fmt.Sprintf("output %x ", removal.Mode))
+}
+
+func describeUpdate(update *jobfspb.Record_Update) changeDescription {
+	return changeDescription(fmt.Sprintf("update %x %x %x %x ", update.Input.FirstChangeTime, update.Version, update.Mode, update.GetGroupId()))
+}
+
+// describeDirectory stands for the mode and group of a directory that the job has created.
+func describeDirectory(entry *jobfspb.Entry) changeDescription {
+	return changeDescription(fmt.Sprintf("directory %x %x ", entry.Mode, entry.GetGroupId()))
+}
+
+func computeRemovalKey(input *jobfspb.Entry) uint64 {
+	return describeRemoval(input).hashWithPath(string(input.Path))
+}
+
 func computeOutputRemovalKey(removal *jobfspb.Entry) uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "output %x %s", removal.Mode, removal.Path))
+	return describeOutputRemoval(removal).hashWithPath(string(removal.Path))
 }
 
 func computeUpdateKey(update *jobfspb.Record_Update) uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "update %x %x %x %x %s", update.Input.FirstChangeTime, update.Version, update.Mode, update.GetGroupId(), update.Input.Path))
+	return describeUpdate(update).hashWithPath(string(update.Input.Path))
 }
 
-// computeDirectoryKey stands for the mode and group of a directory that the job has created.
-func computeDirectoryKey(entry *jobfspb.Entry) uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "directory %x %x %s", entry.Mode, entry.GetGroupId(), entry.Path))
-}
-
-// forgetUndoneChanges precedes the saving of the record, because the transfer may undo those.
-func (a *applier) forgetUndoneChanges() {
+// forgetUndoneChanges precedes the saving of the record, because the transfer may undo those. The keys follow newMoves.
+func (a *applier) forgetUndoneChanges(newMoves []*jobfspb.DirectoryMove) {
 	applied := a.record.appliedChanges
 	a.record.appliedChanges = map[uint64]bool{}
-	keepKey := func(key uint64, localPath []byte) {
-		if applied[key] || a.options.PreviousOutput == PreviousOutputComplete && a.isInLiveBase(string(localPath)) {
-			a.record.appliedChanges[key] = true
+	keepKey := func(key changeDescription, localPath string) {
+		isApplied := slices.ContainsFunc(dirformat.ListFormerPaths(newMoves, getJobPath(localPath)), func(jobPath string) bool { return applied[key.hashWithPath(getUndivertedPath(jobPath))] })
+		if isApplied || a.options.PreviousOutput == PreviousOutputComplete && a.isInLiveBase(localPath) {
+			a.record.appliedChanges[key.hashWithPath(localPath)] = true
 		}
 	}
 	for _, input := range a.changes.Removals {
-		keepKey(computeRemovalKey(input), input.Path)
+		keepKey(describeRemoval(input), string(input.Path))
 	}
 	for _, removal := range a.changes.OutputRemovals {
-		keepKey(computeOutputRemovalKey(removal), removal.Path)
+		keepKey(describeOutputRemoval(removal), string(removal.Path))
 	}
 	for _, update := range a.changes.Updates {
-		keepKey(computeUpdateKey(update), update.Input.Path)
+		keepKey(describeUpdate(update), string(update.Input.Path))
 	}
 	for _, entry := range a.changes.Entries {
+		if key := computeInstallKey(entry); key != 0 && applied[key] {
+			a.record.appliedChanges[key] = true
+		}
 		if dirformat.IsDirectory(entry.Mode) {
-			keepKey(computeDirectoryKey(entry), entry.Path)
+			keepKey(describeDirectory(entry), string(entry.Path))
 		} else if entry.FollowsRemoval && entry.ReplacedInput != nil {
-			keepKey(computeRemovalKey(entry.ReplacedInput), entry.Path)
+			keepKey(describeRemoval(entry.ReplacedInput), string(entry.Path))
 		}
 	}
 }
@@ -80,15 +104,31 @@ func (a *applier) isModeApplied(key uint64, mode uint32) bool {
 	return a.record.appliedChanges[key] && mode&ownerPermissions == ownerPermissions
 }
 
-// findChangedRelinks selects the entries with IsRelinked whose paths someone else has changed or removed since their publication.
-func (a *applier) findChangedRelinks() {
-	for _, entry := range a.changes.Entries {
-		if name := string(entry.Path); entry.IsRelinked {
+// findSkippedEntries selects the entries that an earlier transfer has installed, except those with IsRelinked that nobody has changed since.
+// It also selects a missing directory that has only such entries, and sets hasWrittenChildren.
+func (a *applier) findSkippedEntries() {
+	hasSkippedChildren := map[string]bool{}
+	for _, entry := range slices.Backward(a.changes.Entries) {
+		name := string(entry.Path)
+		switch isDirectory := dirformat.IsDirectory(entry.Mode); {
+		case entry.IsOmitted:
+			continue
+		case isDirectory && (entry.IsRelinked || hasSkippedChildren[name]) && !a.hasWrittenChildren[name]:
 			info := a.statWithoutLinks(name)
-			a.isChangedRelink[name] = info == nil || info.IsDir() != dirformat.IsDirectory(entry.Mode) || !info.IsDir() && !a.isOwnVersion(entry, name, info)
+			a.isSkipped[name] = name != "." && (info == nil || !info.IsDir())
+		case isDirectory:
+		case entry.IsRelinked:
+			info := a.statWithoutLinks(name)
+			a.isSkipped[name] = info == nil || !a.isOwnVersion(entry, name, info)
+		default:
+			a.isSkipped[name] = a.record.appliedChanges[computeInstallKey(entry)]
 		}
-		if target := string(entry.HardLinkTarget); a.isChangedRelink[target] && !a.isChangedRelink[string(entry.Path)] {
-			a.isLinkTarget[target] = true
+		if a.isSkipped[name] {
+			hasSkippedChildren[path.Dir(name)] = true
+			continue
+		}
+		if a.hasWrittenChildren[path.Dir(name)] = true; len(entry.HardLinkTarget) > 0 {
+			a.isLinkTarget[string(entry.HardLinkTarget)] = true
 		}
 	}
 }

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
-// stagedEntry is complete and has only its temporary name.
+// stagedEntry is complete and has only its temporary name. An empty directory has none yet.
 type stagedEntry struct {
 	entry                    *jobfspb.Entry
 	temporaryPath, localPath string
@@ -16,12 +17,18 @@ type stagedEntry struct {
 	isAppend, isWholeFile bool
 	// unlinkedFile, unless it is nil, stands for temporaryPath, which could not be created.
 	unlinkedFile *os.File
+	// keys has the results of computeInstallKey for the files that appear with it.
+	keys []uint64
 }
 
 // addStagedEntry installs staged at once, unless the stream is ordered.
 func (a *applier) addStagedEntry(staged stagedEntry) error {
 	if !a.changes.IsOrdered {
 		return a.installStagedEntry(staged)
+	}
+	// An append to an existing file has its own record.
+	if key := computeInstallKey(staged.entry); key != 0 && staged.localPath == string(staged.entry.Path) && staged.isAppend == staged.isWholeFile {
+		staged.keys = []uint64{key}
 	}
 	if a.stagedEntries = append(a.stagedEntries, staged); staged.isInputLink {
 		a.inputLinks[staged.localPath] = originUnknown
@@ -31,25 +38,30 @@ func (a *applier) addStagedEntry(staged stagedEntry) error {
 
 // installStagedEntries gives the entries of an ordered stream their names, one directly after the other, once all are durable.
 func (a *applier) installStagedEntries() error {
-	if len(a.stagedEntries) == 0 {
+	if a.orderStagedDirectories(); len(a.stagedEntries) == 0 {
 		return nil
 	}
 	a.startQueuedSyncs()
 	if err := a.syncs.Wait(); err != nil {
 		return err
 	}
+	a.saveInstallIntent()
 	for _, staged := range a.stagedEntries {
 		if err := a.installStagedEntry(staged); err != nil {
 			return fmt.Errorf("write %q: %w", staged.entry.Path, err)
 		}
+		a.installedKeys = append(a.installedKeys, staged.keys...)
 	}
 	return nil
 }
 
 func (a *applier) installStagedEntry(staged stagedEntry) error {
-	if staged.isAppend {
+	switch {
+	case dirformat.IsDirectory(staged.entry.Mode):
+		return a.installDirectory(staged)
+	case staged.isAppend:
 		return a.installTail(staged)
-	} else if staged.entry.IsLog {
+	case staged.entry.IsLog:
 		return a.installLog(staged)
 	}
 	return a.replaceByStagedEntry(staged)

@@ -84,6 +84,23 @@ func (o *outputRoot) attachDirectory(directory string) error {
 	return err
 }
 
+// attachSubstitute makes localPath, which does not exist, stand for the directory at temporaryPath.
+func (o *outputRoot) attachSubstitute(localPath, temporaryPath string) error {
+	parent, name := o.resolve(temporaryPath)
+	root, err := parent.OpenRoot(name)
+	if err == nil {
+		o.roots[localPath] = root
+	}
+	return err
+}
+
+func (o *outputRoot) detachSubstitute(localPath string) {
+	if root := o.roots[localPath]; root != nil {
+		delete(o.roots, localPath)
+		_ = root.Close()
+	}
+}
+
 // resolve returns the innermost root that contains localPath, and the path within it. If none does, the
 // result is an absolute path, which the output directory refuses.
 func (o *outputRoot) resolve(localPath string) (*os.Root, string) {

@@ -96,6 +96,9 @@ func (a *applier) syncChanges(modes map[string]fs.FileMode) error {
 	for _, localPath := range localPaths {
 		a.lease.onProgress()
 		file, err := a.root.Open(localPath)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // A consumer has taken it.
+		}
 		if mode, isSet := modes[localPath]; isSet {
 			errs = append(errs, a.setFinalMode(localPath, mode))
 		}

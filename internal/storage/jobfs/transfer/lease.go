@@ -206,6 +206,7 @@ func (l *Lease) revokeLease(name string) error {
 		return ignoreAbsence(err)
 	}
 	prefix := TemporaryPrefix + strings.TrimPrefix(name, l.getNamePrefix()) + "-"
+	l.resolveInstallIntent(prefix)
 	for directory := range bytes.FieldsFuncSeq(directories, func(character rune) bool { return character == 0 }) {
 		l.onProgress()
 		if err := removeNamesWithPrefix(l.root.getHostPath(string(directory)), prefix); err != nil {
@@ -215,6 +216,7 @@ func (l *Lease) revokeLease(name string) error {
 	return ignoreAbsence(l.root.Remove(name + revokedSuffix))
 }
 
+// removeNamesWithPrefix begins with the sentinel, because ReadDir sorts the names.
 func removeNamesWithPrefix(directory, prefix string) error {
 	entries, _ := os.ReadDir(directory) // The holder may not have created it.
 	for _, entry := range entries {

@@ -254,13 +254,18 @@ func (l *Lease) replaceFile(name string, contents []byte) error {
 	if err != nil {
 		return err
 	}
+	return l.writeFileAtomically(temporaryPath, name, contents, l.checkValidity)
+}
+
+// writeFileAtomically calls check directly before the rename.
+func (l *Lease) writeFileAtomically(temporaryPath, name string, contents []byte, check func() error) error {
 	file, err := l.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = l.root.Remove(temporaryPath) }()
 	_, err = file.Write(contents)
-	if err := errors.Join(err, syncAndClose(file), l.checkValidity()); err != nil {
+	if err := errors.Join(err, syncAndClose(file), check()); err != nil {
 		return err
 	}
 	return l.root.Rename(temporaryPath, name)

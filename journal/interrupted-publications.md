@@ -1,0 +1,31 @@
+# Interrupted publications
+
+## Problem
+
+A publication is acknowledged as a whole. If its writer crashed, or the job ended meanwhile, the next transfer wrote all its files again. An independent test (model-labelled) saw
+2 of 14 jobs deliver 134 and 396 of their 400 products twice, with no fault. The product's own mark cannot tell, because the consumer has taken it along.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Log each file after its rename | A kill between the two repeats one file. An NFS client caches the log, so its crash repeats many, unless each line is synced |
+| A redo journal: the next writer completes the staged publication, and sends its sequence to the export | Exact, but revocation must keep the temporary files, the journal must outlive the final transfer, and the leader's sequence gets a second source |
+| List the temporary names before the renames, and let the revocation see which are gone | Chosen. The rename itself is the record, it needs no sync, and every failure of the mechanism only repeats a file |
+
+A missing temporary name may also have been deleted by a user, and to take that for success would lose a product. So each directory has a sentinel, which is never installed,
+sorts first and is removed first. The intent is written only if the lease is valid after the sentinels exist: one created after a revocation would vouch for names that the revocation removed.
+
+The result is a key for each installed version in the job's record, like those of [explicit changes](explicit-changes.md). The keys of a complete publication stay until the next, which covers a lost acknowledgement too.
+
+## What can still repeat
+
+- One file that a paused writer renames between the revocation's examination and its removal of the name, or that a writer on NFS had linked when it was killed.
+- The files of a directory that a consumer has moved away with the sentinel, unless the job had renamed it into place.
+- The files of a job that has succeeded, if the writer crashes between the deletion of the record and its answer to the leader.
+- The lines of an append, if the writer crashes before it saves the record, and the file is rotated before the repetition.
+- Everything in an output that is not ordered, which is that of a job that does not publish.
+
+The repetition still transfers the contents of the files that it skips.
