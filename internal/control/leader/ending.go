@@ -197,7 +197,12 @@ func (j *job) exchangeCheckpoints() {
 
 // isResumable reports whether the job has ended and can run again.
 func (j *job) isResumable() bool {
-	return j.GetState().IsFinal() && j.GetState() != stateSucceeded && !j.isReplaced() && isRestorable(j.getResumePoint())
+	return j.keepsResumePoint() && isRestorable(j.getResumePoint())
+}
+
+// keepsResumePoint is isResumable, except that it also holds while an image has no holder. A host may still return with it.
+func (j *job) keepsResumePoint() bool {
+	return j.GetState().IsFinal() && j.GetState() != stateSucceeded && !j.isReplaced() && j.getResumePoint() != nil
 }
 
 // isRestorable reports whether checkpoint exists, and every image of it has a copy.

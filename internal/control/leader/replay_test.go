@@ -87,3 +87,14 @@ func TestTasksOfAnArrayExpireTogether(t *testing.T) {
 		t.Error("the array has not expired")
 	}
 }
+
+func TestCheckpointWithoutAHolderIsNotDisplaced(t *testing.T) {
+	h := newHarness(t, 3)
+	failed := h.commitOutput(h.run(newSpec(1)), failure)
+	h.confirmNewestOutput(failed)
+	h.stored.jobs[failed.GetId()].GetJob().GetRetainedCheckpoint().GetRanks()[0].Holders = nil
+	h.failOver()
+	if h.displaceFinishedJobs(); h.countSummaries(failed) != 1 {
+		t.Error("newer jobs have displaced a checkpoint whose holders may return")
+	}
+}

@@ -123,8 +123,8 @@ func (c *Core) buildRetention(h *host, jobID string) *gangpb.Retention {
 
 func (c *Core) expireRecords() {
 	c.expireJobs((*job).isBatch)
-	c.expireJobs(func(j *job) bool { return !j.isBatch() && j.isResumable() })
-	c.expireJobs(func(j *job) bool { return !j.isBatch() && !j.isResumable() })
+	c.expireJobs(func(j *job) bool { return !j.isBatch() && j.keepsResumePoint() })
+	c.expireJobs(func(j *job) bool { return !j.isBatch() && !j.keepsResumePoint() })
 	c.expireSharedInputs()
 	c.expireJoinTokens()
 	c.expireRemovals()
@@ -184,12 +184,12 @@ func (c *Core) expireJobs(include func(*job) bool) {
 
 // hasSavedWork reports whether the finished job has work that no client is known to have a copy of.
 func (j *job) hasSavedWork() bool {
-	return j.GetCheckpoint().GetId() > 0 && (j.isResumable() || j.GetState() == stateCanceled)
+	return j.GetCheckpoint().GetId() > 0 && (j.keepsResumePoint() || j.GetState() == stateCanceled)
 }
 
 // isIrreplaceable reports whether the finished job has a cut from which it can continue, or output that nobody has fetched.
 func (j *job) isIrreplaceable() bool {
-	return j.isResumable() && len(j.getResumePoint().GetRanks()) > 0 || j.AwaitsFetch()
+	return j.keepsResumePoint() && len(j.getResumePoint().GetRanks()) > 0 || j.AwaitsFetch()
 }
 
 // checkIrreplaceableJobs refuses a new job of owner, who has MaxIrreplaceableJobs that only expire by age.
