@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -305,4 +306,71 @@ func TestReplacementsShareTheRoomOfADisk(t *testing.T) {
 	if job = h.commitImages(job, 0, gangpb.Continuation_CONTINUATION_RUN); job.GetReason() != "" {
 		t.Errorf("the reason after the commit is %q, expected none", job.GetReason())
 	}
+}
+
+// BenchmarkDiskAccount reports the time in Core for 88 jobs of 1,024 ranks on 1,200 hosts with disks of the documented size.
+func BenchmarkDiskAccount(b *testing.B) {
+	const hostCount, rackSize, slotCount, jobCount, rankCount = 1200, 40, 80, 88, 1024
+	h := newWideHarness(b, hostCount, slotCount)
+	for index, name := range h.names {
+		h.restart(name, false)
+		a := h.agents[name]
+		a.description.Rack, a.description.ReservedMemoryBytes = strconv.Itoa(index/rackSize), slotCount*imageBytes
+		a.load = &gangpb.HostLoad{StoreFreeBytes: 4 * slotCount * imageBytes}
+	}
+	h.advance(leader.TickInterval)
+	measure := func(name string, run func()) {
+		startTime := time.Now()
+		run()
+		b.ReportMetric(float64(time.Since(startTime).Milliseconds()), name+"-ms")
+	}
+	var jobs []*gangpb.Job
+	measure("placement", func() {
+		for range jobCount {
+			id, err := h.trySubmit(newLargeSpec(rankCount))
+			h.check(err)
+			h.core.Flush()
+			jobs = append(jobs, h.getJob(id))
+			h.check(h.reportStarted(h.getJob(id)))
+		}
+	})
+	for _, name := range []string{"first-commits", "commits"} {
+		measure(name, func() {
+			for _, job := range jobs {
+				request, err := h.buildCommit(h.getJob(job.GetId()))
+				h.check(err)
+				for _, image := range request.Checkpoint.Ranks {
+					image.SizeBytes, request.Checkpoint.StoredBytes = imageBytes, request.Checkpoint.StoredBytes+imageBytes*2/5
+				}
+				h.check(h.core.CommitCheckpoint(job.GetCoordinator(), request))
+				h.core.Flush()
+			}
+		})
+	}
+	// In the worst case, each report changes the memory of each job, and a plan follows each round of reports.
+	advance := func(secondCount int) {
+		for round := range uint32(2 * secondCount) {
+			for range 500 * time.Millisecond / leader.TickInterval {
+				h.now = h.now.Add(leader.TickInterval)
+				h.core.Tick(h.now)
+				for _, name := range h.names {
+					h.report(name)
+				}
+				h.core.Flush()
+			}
+			progress := &gangpb.JobProgress{RankMemoryMebibytes: slices.Repeat([]uint32{imageBytes>>20 - round%2}, rankCount)}
+			for _, job := range jobs {
+				if a := h.agents[job.GetCoordinator()]; a.state == agentRunning {
+					h.check(h.core.Report(job.GetCoordinator(), a.session, &gangpb.HostReport{Progress: map[string]*gangpb.JobProgress{job.GetId(): progress}}))
+				}
+			}
+			last := jobs[jobCount-1]
+			_, _ = h.core.PlanCheckpoint(last.GetCoordinator(), &gangpb.PlanCheckpointRequest{Job: getFence(last)})
+		}
+	}
+	measure("ten-seconds", func() { advance(10) })
+	for _, name := range h.names[:rackSize] {
+		h.agents[name].state = agentPaused
+	}
+	measure("ten-seconds-without-a-rack", func() { advance(10) })
 }
