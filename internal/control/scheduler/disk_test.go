@@ -59,3 +59,14 @@ func TestUrgentJobPreemptsForTheRoomOfItsVictimsChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestJobThatLacksDiskSpaceBlocksNoSmallerOne(t *testing.T) {
+	cluster := newUniformCluster(1, 1)
+	cluster.FindHost(formatHostName(0)).Disk = Disk{IsKnown: true, RoomBytes: 100, IdleRoomBytes: 100}
+	newJob := func(id string, imageBytes int64) *QueuedJob {
+		return &QueuedJob{ID: id, WaitTime: MaxOvertakeTime, Request: Request{RankCount: 1, Demand: unitDemand, Disk: DiskNeed{Images: []ImageSize{{Bytes: imageBytes}}}}}
+	}
+	if admissions := cluster.Admit([]*QueuedJob{newJob("large", 101), newJob("small", 100)}, nil); admissions[0].Hosts != nil || admissions[1].Hosts == nil {
+		t.Errorf("the admissions are %+v, expected only the second job to start", admissions)
+	}
+}

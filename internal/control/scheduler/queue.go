@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -99,8 +100,9 @@ type shape struct {
 	victimOwner string
 	// excessOwner is the owner of a job with an ExcessPriority, which gives it further victims.
 	excessOwner string
-	// measuredID is the ID of a job with images, whose sizes and holders no other job shares.
-	measuredID string
+	// These two are zero in the shape of slots alone. No other job has the sizes and holders of the job with measuredID.
+	isUnmeasured bool
+	measuredID   string
 }
 
 func (j *QueuedJob) getShape() shape {
@@ -109,13 +111,27 @@ func (j *QueuedJob) getShape() shape {
 	if j.ExcessPriority > 0 {
 		result.excessOwner = j.Owner
 	}
-	if len(r.Disk.Images) > 0 {
+	if result.isUnmeasured = r.Disk.IsUnmeasured; len(r.Disk.Images) > 0 {
 		result.measuredID = j.ID
 	}
 	if r.CPUClass != nil {
 		result.hasClass, result.cpuClass = true, *r.CPUClass
 	}
 	return result
+}
+
+func (j *QueuedJob) getSlotShape() shape {
+	result := j.getShape()
+	result.isUnmeasured, result.measuredID = false, ""
+	return result
+}
+
+// getRefusedShape returns the most general shape to which err, from Place, applies.
+func (j *QueuedJob) getRefusedShape(err error) shape {
+	if _, isForDisks := errors.AsType[diskShortage](err); isForDisks {
+		return j.getShape()
+	}
+	return j.getSlotShape()
 }
 
 type admissionPass struct {
@@ -139,7 +155,7 @@ func (p *admissionPass) decide(job *QueuedJob) Admission {
 	if quota := job.Quota.FindAwaitedQuota(); quota != nil {
 		return Admission{Job: job, AwaitedQuota: quota}
 	}
-	if reason, found := p.shortages[job.getShape()]; found {
+	if reason := cmp.Or(p.shortages[job.getSlotShape()], p.shortages[job.getShape()]); reason != "" {
 		return Admission{Job: job, Reason: reason}
 	}
 	if p.preemption != nil {
@@ -153,7 +169,7 @@ func (p *admissionPass) decide(job *QueuedJob) Admission {
 	if err != nil {
 		p.recordBlocked(job)
 		if !slices.ContainsFunc(p.placed, job.getVictimFilter().Matches) {
-			p.shortages[job.getShape()] = err.Error()
+			p.shortages[job.getRefusedShape(err)] = err.Error()
 			return Admission{Job: job, Reason: err.Error()}
 		}
 		return p.preempt(job, NewPreemption(p.cluster, p.placed), err.Error())
@@ -167,14 +183,15 @@ func (p *admissionPass) decide(job *QueuedJob) Admission {
 
 // admitBesideBlocked starts job if it fits on the hosts that the blocked job can never use.
 func (p *admissionPass) admitBesideBlocked(job *QueuedJob) Admission {
-	if !p.keptShapes[job.getShape()] {
+	if !p.keptShapes[job.getSlotShape()] && !p.keptShapes[job.getShape()] {
 		request := job.Request
 		request.blocked = &p.blocked.Request
-		if hosts, err := p.cluster.Place(request); err == nil {
+		hosts, err := p.cluster.Place(request)
+		if err == nil {
 			p.cluster.ReservePlacement(hosts, request)
 			return Admission{Job: job, Hosts: hosts}
 		}
-		p.keptShapes[job.getShape()] = true
+		p.keptShapes[job.getRefusedShape(err)] = true
 	}
 	return Admission{Job: job, Reason: explainKeptSlots(p.blocked.ID)}
 }

@@ -8,7 +8,10 @@ import (
 	"github.com/dustin/go-humanize/english"
 )
 
-var errNoRoomForCopies = errors.New("too little disk space for the second copies of its images")
+// diskShortage is an error of Place for which the free slots alone may not be the reason.
+type diskShortage struct{ error }
+
+var errNoRoomForCopies = diskShortage{errors.New("too little disk space for the second copies of its images")}
 
 // explainShortage names what keeps the request from fitting in best, its most promising class.
 func (c *Cluster) explainShortage(request Request, disks *diskSlots, best *class) error {
@@ -16,13 +19,14 @@ func (c *Cluster) explainShortage(request Request, disks *diskSlots, best *class
 	for index := range c.hosts {
 		host := &c.hosts[index]
 		// What remains once the host is filled with this job's ranks shows which resource ran out.
-		free := host.Capacity.Add(host.Used, -1).Add(request.Demand, -host.CountFreeSlots(request.Demand))
+		freeSlots := host.CountFreeSlots(request.Demand)
+		free := host.Capacity.Add(host.Used, -1).Add(request.Demand, -freeSlots)
 		switch {
 		case !request.permits(host):
 			unmatchedHostCount++
 		case best.hostCount == 0 || host.CPUClass != best.name:
 			otherClassHostCount++
-		case disks.count(host) < host.CountFreeSlots(request.Demand):
+		case freeSlots > 0 && disks.count(host) < freeSlots:
 			diskHostCount++
 		case free.CPUs < request.Demand.CPUs:
 			cpuHostCount++
@@ -54,5 +58,9 @@ func (c *Cluster) explainShortage(request Request, disks *diskSlots, best *class
 			clauses = append(clauses, fmt.Sprintf(cause.format, english.Plural(cause.count, cause.noun, "")))
 		}
 	}
-	return errors.New(strings.Join(clauses, "; "))
+	err := errors.New(strings.Join(clauses, "; "))
+	if diskHostCount > 0 {
+		return diskShortage{err}
+	}
+	return err
 }
