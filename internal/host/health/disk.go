@@ -63,9 +63,9 @@ func (d *diskJudge) recordWait(counters deviceCounters, timeout time.Duration) {
 		d.beginProbe(counters)
 	case d.getWaitTime() < timeout || d.fault != nil:
 	case byteCount == 0:
-		d.fault = &gangpb.HostFault{Kind: gangpb.FaultDiskStalled, Reason: fmt.Sprintf("its disk hangs: a write has not ended in %v", d.getWaitTime())}
+		d.fault = &gangpb.HostFault{Kind: gangpb.FaultDiskStalled, Reason: fmt.Sprintf("its disk hangs: a probe has not ended in %v", d.getWaitTime())}
 	default:
-		reason := fmt.Sprintf("its disk is slow: a write has not ended in %v, at %s/s", d.getWaitTime(), humanize.IBytes(uint64(byteCount/seconds)))
+		reason := fmt.Sprintf("its disk is slow: a probe has not ended in %v, at %s/s", d.getWaitTime(), humanize.IBytes(uint64(byteCount/seconds)))
 		d.fault = &gangpb.HostFault{Kind: gangpb.FaultDiskStalled, Reason: reason}
 	}
 }
@@ -125,7 +125,7 @@ func (m *DiskMonitor) Run(ctx context.Context, getFailureTimeout func() time.Dur
 			byteCount = recoveryProbeBytes
 		}
 		judge.beginProbe(m.readCounters())
-		go func() { result <- writeProbe(m.path, byteCount) }()
+		go func() { result <- probeDisk(m.path, byteCount) }()
 		for isWaiting := true; isWaiting; m.fault.Store(judge.fault) {
 			select {
 			case <-ctx.Done():
@@ -157,10 +157,10 @@ func (m *DiskMonitor) readCounters() deviceCounters {
 	return deviceCounters{requestCount: readCount + writeCount, byteCount: (readSectors + writeSectors) * sectorBytes}
 }
 
-// writeProbe waits for the device to take the bytes. It forces no commit of the journal and no flush of the
+// probeDisk waits for the device to take the bytes, and to return the first of them. It forces no commit of the journal and no flush of the
 // device's cache, either of which would delay other writers.
-func writeProbe(path string, byteCount int) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+func probeDisk(path string, byteCount int) error {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -171,5 +171,12 @@ func writeProbe(path string, byteCount int) error {
 	if _, err := file.Write(make([]byte, byteCount)); err != nil {
 		return err
 	}
-	return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+	if err := unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); err != nil {
+		return os.NewSyscallError("sync_file_range", err)
+	}
+	if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		return os.NewSyscallError("fadvise", err)
+	}
+	_, err = file.ReadAt(make([]byte, probeBytes), 0)
+	return err
 }

@@ -75,7 +75,7 @@ func TestOnlyRepeatedDiskErrorsAreAFault(t *testing.T) {
 
 func TestRecoveryProbeLeavesASmallFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), probeFileName)
-	if err := writeProbe(path, recoveryProbeBytes); err != nil {
+	if err := probeDisk(path, recoveryProbeBytes); err != nil {
 		t.Fatal(err)
 	}
 	if info, err := os.Stat(path); err != nil || info.Size() != probeBytes {
