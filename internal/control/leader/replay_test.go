@@ -94,6 +94,7 @@ func TestCheckpointWithoutAHolderIsNotDisplaced(t *testing.T) {
 	h.confirmNewestOutput(failed)
 	h.stored.jobs[failed.GetId()].GetJob().GetRetainedCheckpoint().GetRanks()[0].Holders = nil
 	h.failOver()
+	h.advance(time.Second)
 	if h.displaceFinishedJobs(); h.countSummaries(failed) != 1 {
 		t.Error("newer jobs have displaced a checkpoint whose holders may return")
 	}
