@@ -13,6 +13,10 @@ const (
 	minRedirectionDelay = 10 * time.Second
 	// redirectionGainFactor is the margin for the case that the writer itself is slow.
 	redirectionGainFactor = 2
+	// A writer that has sent or received another image within fastCopyFactor typical saves is not slow. Its copy needs no margin if it
+	// takes slowCopyFactor of them, because the same path would delay every later cut.
+	fastCopyFactor = 2
+	slowCopyFactor = 3
 	// redirectionPeriod is the least time between two redirections of one image for slowness. Each sends it whole.
 	redirectionPeriod = time.Hour
 	// minTransferStall without a transferred byte shows a disk that hangs, and not one that syncs.
@@ -68,6 +72,8 @@ func (c *Coordinator) listSlowCopies(current *step) (slow []*replica) {
 			typicalImageCount++
 		}
 	}
+	typicalImageBytes := typical.transferredBytes / max(typicalImageCount, 1)
+	isFast := current.findFastHosts(typicalImageBytes, fastCopyFactor*typical.duration)
 	for _, writer := range current.hosts {
 		entries := current.listPendingCopies(writer)
 		var imageBytes float64
@@ -84,14 +90,31 @@ func (c *Coordinator) listSlowCopies(current *step) (slow []*replica) {
 			if stall := c.now.Sub(entry.progressTime); stall >= max(minTransferStall, typical.duration) {
 				remainingSeconds = stall.Seconds()
 			}
-			if elapsed := c.now.Sub(entry.startTime); elapsed >= minRedirectionDelay && !table.isDirectory(entry) && len(entry.formerHosts) == 0 {
-				fraction := float64(entry.transferredBytes) * max(typicalImageCount, 1) / typical.transferredBytes
+			elapsed := c.now.Sub(entry.startTime)
+			if elapsed >= minRedirectionDelay && !table.isDirectory(entry) && len(entry.formerHosts) == 0 {
+				fraction := float64(entry.transferredBytes) / typicalImageBytes
 				remainingSeconds = max(remainingSeconds, elapsed.Seconds()*(1/fraction-1))
 			}
-			if remainingSeconds > max(redirectionGainFactor*restartSeconds, minRedirectionDelay.Seconds()) {
+			gainFactor := float64(redirectionGainFactor)
+			if isFast[writer] && elapsed.Seconds()+remainingSeconds > slowCopyFactor*typical.duration.Seconds() {
+				gainFactor = 1
+			}
+			if remainingSeconds > max(gainFactor*restartSeconds, minRedirectionDelay.Seconds()) {
 				slow = append(slow, entry)
 			}
 		}
 	}
 	return slow
+}
+
+// findFastHosts returns both ends of each finished copy that transferred half of imageBytes or more, within duration of the step's start.
+func (s *step) findFastHosts(imageBytes float64, duration time.Duration) map[string]bool {
+	isFast := map[string]bool{}
+	for _, entry := range s.replicas.entries {
+		isFinished := entry.redirectTime.IsZero() && (entry.pending == nil || s.results[s.indexes[entry.writer]] != nil)
+		if isFinished && 2*float64(entry.transferredBytes) >= imageBytes && entry.progressTime.Sub(s.startTime) <= duration {
+			isFast[entry.writer], isFast[entry.host] = true, true
+		}
+	}
+	return isFast
 }
