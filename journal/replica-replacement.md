@@ -40,5 +40,7 @@ The later ones are from a heavily loaded machine, and none is from full size.
 ## Wrong guesses
 
 - Dropping the other pins of the same generation, as the review proposed, would have dropped a committed image: a volume's presave between cuts uses the generation of the committed cut. It also misses a presave that changes nothing, whose pin only raises the generation of the previous checkpoint's image.
+- Judging each image was not enough for slow paths. In `scaled-night`, a path ten times slower still finished last in every save, after 27 s against 7 s: the margin of two, which protects a slow writer from sending whole images, outweighed its remaining time.
+  The margin now applies only to a writer that has neither sent nor received another image in time.
 - Releasing the presave at the commit does not make the guide's size suffice, because the peak comes before the commit.
 - Ending a full replica's stream lease once was not enough. A batch that was still in flight renewed it, and protected the partial image for two minutes, in 1 of 20 runs of a test.
