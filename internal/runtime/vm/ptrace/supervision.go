@@ -125,7 +125,10 @@ func (t *Thread) passEvent() error {
 	switch t.event >> 16 {
 	case 0:
 		var hasInjected bool
-		signal, hasInjected = t.prepareSignal(t.event.StopSignal())
+		isDiscarded := t.isStoppedForHoldSignal()
+		if signal, hasInjected = t.prepareSignal(t.event.StopSignal()); isDiscarded {
+			signal = 0
+		}
 		mustStop = mustStop || hasInjected
 	case unix.PTRACE_EVENT_EXEC:
 		t.isSupervised, t.wait = false, Wait{}

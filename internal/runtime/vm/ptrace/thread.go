@@ -190,7 +190,9 @@ func (t *Thread) ListPendingSignals(isShared bool) ([][]byte, error) {
 		if count == 0 {
 			return signals, nil
 		}
-		signals = append(signals, info)
+		if !isHoldSignal(info) {
+			signals = append(signals, info)
+		}
 	}
 }
 

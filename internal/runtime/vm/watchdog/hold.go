@@ -46,7 +46,8 @@ func (h *hold) stopThreads(initPIDs map[int]bool) {
 }
 
 // stopAgentTracee sends a running tracee of the agent a signal that it ignores. It stays stopped for that signal
-// while the agent does not run.
+// while the agent does not run. A thread that has none gets a hold signal, but only while its tracer is stopped: one that
+// detached first would leave a real SIGSTOP.
 func stopAgentTracee(pid, tid int) {
 	stat, _ := proctree.ReadStat(tid)
 	status, err := procfs.ReadStatus(tid)
@@ -57,8 +58,12 @@ func stopAgentTracee(pid, tid int) {
 	ignored := status.IgnoredSignals&^jobControlSignals | ptrace.DefaultIgnoredSignals&^status.CaughtSignals
 	if usable := ignored &^ status.BlockedSignals; usable != 0 {
 		_ = unix.Tgkill(pid, tid, unix.Signal(1+bits.TrailingZeros64(usable))) // It fails only if the thread has exited.
+	} else if tracer, _ := proctree.ReadStat(status.TracerTID); isStopped(tracer) && status.PendingSignals&(1<<(unix.SIGCONT-1)) == 0 {
+		_ = ptrace.SendHoldSignal(pid, tid) // As above.
 	}
 }
+
+func isStopped(stat proctree.Stat) bool { return stat.State == 'T' || stat.State == 't' }
 
 func (h *hold) collectStops() {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
