@@ -97,8 +97,7 @@ type Coordinator struct {
 	failedDestinations []string
 	timeline           *timeline.Recorder
 	// ledger continues the account of the checkpoint from which the incarnation started.
-	ledger       *goodput.Ledger
-	unpausedTime time.Duration
+	ledger *goodput.Ledger
 }
 
 // New returns a coordinator for the incarnation in job. Its first effects start the ranks.

@@ -6,9 +6,14 @@ import "time"
 // of cuts and moves. Each checkpoint saves it, so a rollback turns it back. The leader gets it with the progress, and the
 // hosts from Shared.WatchUnpausedTime. See journal/one-clock-of-running-time.md.
 
+// maxReportGap is the longest silence of a host that counts as running time. Unlike the failure timeout, no overload extends it.
+const maxReportGap = 1500 * time.Millisecond
+
 // unpausedTicks measures by the coordinator's uptime, so that a pause of its host adds nothing.
 type unpausedTicks struct {
 	lastUptime time.Duration
+	// hasLateHost is set if the newest tick found a host silent for maxReportGap.
+	hasLateHost bool
 	// unconfirmed are the ticks after which some host has not reported yet, oldest first.
 	unconfirmed []unpausedTick
 }
@@ -18,12 +23,9 @@ type unpausedTick struct{ endUptime, duration time.Duration }
 // countUnpausedTick lets a tick count once every host has reported after it, because an outage begins before it is detected.
 func (c *Coordinator) countUnpausedTick() {
 	ticks, uptime := &c.detector.ticks, c.detector.uptime
-	tick, oldestReport := unpausedTick{endUptime: uptime, duration: uptime - ticks.lastUptime}, uptime
+	tick, oldestReport := unpausedTick{endUptime: uptime, duration: uptime - ticks.lastUptime}, c.findOldestReport()
 	ticks.lastUptime = uptime
-	for _, state := range c.hosts {
-		oldestReport = min(oldestReport, state.reportUptime)
-	}
-	if c.isInOutage() || oldestReport < uptime-c.detector.getTimeouts().Suspicion {
+	if ticks.hasLateHost = oldestReport < uptime-maxReportGap; ticks.hasLateHost || c.isInOutage() {
 		ticks.unconfirmed = nil
 		return
 	}
@@ -33,8 +35,16 @@ func (c *Coordinator) countUnpausedTick() {
 	}
 	for ; len(ticks.unconfirmed) > 0 && ticks.unconfirmed[0].endUptime <= oldestReport; ticks.unconfirmed = ticks.unconfirmed[1:] {
 		c.ledger.AddUnpausedTime(ticks.unconfirmed[0].duration)
-		c.unpausedTime = c.ledger.GetUnpausedTime()
 	}
+}
+
+// findOldestReport returns the uptime since which every host has reported.
+func (c *Coordinator) findOldestReport() time.Duration {
+	oldest := c.detector.uptime
+	for _, state := range c.hosts {
+		oldest = min(oldest, state.reportUptime)
+	}
+	return oldest
 }
 
 // GetUnpausedTime returns the job's clock.

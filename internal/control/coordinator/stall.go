@@ -74,9 +74,9 @@ func (d *stallDetector) advance(now time.Time, elapsed time.Duration, rankCount 
 	d.waitTime += elapsed
 }
 
-// classifyWait adds the time of interval to the detector, unless the ranks were paused.
+// classifyWait adds the time of interval to the detector, unless the ranks were paused or may have waited for a silent host.
 func (c *Coordinator) classifyWait(interval goodput.Interval) goodput.Wait {
-	if !interval.IsPaused {
+	if !interval.IsPaused && !c.detector.ticks.hasLateHost {
 		c.stall.advance(c.now.Add(interval.Duration), interval.Duration, c.job.Spec.CountRanks())
 	}
 	switch {

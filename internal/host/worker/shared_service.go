@@ -108,10 +108,17 @@ func (h *Host) ReadStdin(ctx context.Context, request *workerpb.ReadStdinRequest
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return &gangpb.Chunk{Data: data}, err
 		}
-		if !shared.log.HasStdinClient() {
+		if !shared.log.HasStdinClient() && h.isMember(ctx) {
 			return nil, status.Errorf(codes.OutOfRange, "no client supplies standard input from offset %d", request.Offset)
 		}
 	}
+}
+
+// isMember is false while this host is cut off from the leader, and so probably from clients too.
+func (h *Host) isMember(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, StdinCheckInterval)
+	defer cancel()
+	return h.config.WaitUntilMember(ctx) == nil
 }
 
 // ServeDirectories calls ServeDirectory for each connection until listener is closed.

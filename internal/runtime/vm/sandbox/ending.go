@@ -22,6 +22,9 @@ const (
 	terminationGracePeriod = 30 * time.Second
 )
 
+// maxIdleTickCount exceeds the number of ticks between two advances of a clock that runs.
+const maxIdleTickCount = 10
+
 // placeholderName is argument 0 of a main process that has succeeded, and remains only so that the
 // others can be checkpointed. It sends SIGCHLD to the init at intervals. See guest/src/background.c.
 const placeholderName = "gang-wait-for-background"
@@ -58,8 +61,11 @@ type ending struct {
 	// ticker samples the processes that remain after a success, once they have closed the standard streams.
 	ticker     runningTicker
 	background backgroundWatch
-	verdict    backgroundVerdict
-	timerQuery timerQuery
+	// clockReading is the newest of clock, and idleTickCount the number of ticks since it changed.
+	clockReading  runclock.Reading
+	idleTickCount int
+	verdict       backgroundVerdict
+	timerQuery    timerQuery
 }
 
 func newEnding(config Config) ending {
@@ -127,7 +133,7 @@ func (e *ending) handleTimeout() bool {
 		return false
 	}
 	if e.ticker.isStarted() {
-		if e.isFrozen || e.timerQuery == timerQuerySent || e.ticker.isMainFrozen() {
+		if e.isFrozen || e.timerQuery == timerQuerySent || e.ticker.isMainFrozen() || e.isClockStopped() {
 			e.background.recordFreeze()
 			return false
 		}
@@ -141,6 +147,15 @@ func (e *ending) handleTimeout() bool {
 		return false
 	}
 	return true
+}
+
+// isClockStopped is called at each tick. In an outage, a process that waits for another rank would look like a daemon.
+func (e *ending) isClockStopped() bool {
+	if reading, _ := e.clock(); reading.Unpaused != e.clockReading.Unpaused {
+		e.clockReading, e.idleTickCount = reading, 0
+	}
+	e.idleTickCount++
+	return e.idleTickCount > maxIdleTickCount
 }
 
 func (e *ending) hasOrphanTimeout() bool { return e.isMainReaped && e.config.OrphanTimeout > 0 }
