@@ -30,6 +30,7 @@ var allowedSkips = []allowedSkip{
 	{`^test/e2e Test`, "needs -large-ranks", isAnyMachine},
 	// They need free huge pages. `make test-qemu-huge-pages` runs them on a guest that has some.
 	{`^internal/runtime/vm/memory Test.*(HugePages|Collapse)`, "", isAnyMachine},
+	{`^internal/runtime/vm TestCollapse`, "needs free huge pages", isAnyMachine},
 	// A defect of that MPI, with or without gang.
 	{`^guest TestThreadsOfOneRankDoNotBlockEachOther/mpich5-ucx$`, "hangs", isAnyMachine},
 

@@ -11,19 +11,35 @@ import (
 const maxBarrierTime = time.Second
 
 // CollapseHugePages turns the full chunks of the running process with host PID pid into huge pages. Those that have not
-// changed since a snapshot still count as unchanged afterwards, for which the VM stops for a moment.
+// changed since a snapshot still count as unchanged afterwards. The VM stops for a moment now and then.
 func (vm *VM) CollapseHugePages(ctx context.Context, pid int) error {
-	if err := memory.CollapseHugePages(ctx, pid, vm.config.FreedRanges.Overlaps); err != nil {
-		return err
-	}
-	vm.captureMu.Lock()
-	tracked := vm.findTrackedProcess(pid)
-	if vm.captureMu.Unlock(); tracked == nil {
+	tracked := vm.findTrackerForCollapse(ctx, pid)
+	if tracked == nil {
 		return nil
 	}
-	return tracked.tracker.CollapseStableChunks(ctx, vm.config.FreedRanges.Overlaps, func(ctx context.Context, _ func([]memory.Mapping)) error {
+	freeze := func(ctx context.Context, visit func([]memory.Mapping)) error {
 		ctx, cancel := context.WithTimeout(ctx, maxBarrierTime)
 		defer cancel()
-		return vm.runWhileFrozen(ctx, func() error { return nil })
-	})
+		return vm.runWhileFrozen(ctx, func() error { return visitMappings(pid, visit) })
+	}
+	var mappings []memory.Mapping
+	if err := visitMappings(pid, func(current []memory.Mapping) { mappings = current }); err != nil {
+		return err
+	}
+	if err := tracked.tracker.CollapseHugePages(ctx, mappings, vm.config.FreedRanges.Overlaps, freeze); err != nil {
+		return err
+	}
+	return tracked.tracker.CollapseStableChunks(ctx, vm.config.FreedRanges.Overlaps, freeze)
+}
+
+// findTrackerForCollapse may return nil.
+func (vm *VM) findTrackerForCollapse(ctx context.Context, pid int) *trackedProcess {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	if pid != vm.sandbox.GetInitPID() && !vm.findTrackedProcess(pid).isAttached() {
+		ctx, cancel := context.WithTimeout(ctx, maxBarrierTime)
+		defer cancel()
+		vm.attachMissingTrackers(ctx)
+	}
+	return vm.findTrackedProcess(pid)
 }

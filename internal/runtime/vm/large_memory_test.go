@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -142,22 +144,30 @@ func countHugePageFallbacks(t *testing.T) (count int) {
 	return count
 }
 
-func TestLoadGivesHugePagesWithoutAdvice(t *testing.T) {
-	t.Parallel()
+func skipWithoutHugePages(t *testing.T) {
 	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); len(mode) == 0 || bytes.Contains(mode, []byte("[never]")) || memory.CheckDirtyTracking() != nil {
 		t.Skip("the kernel has no transparent huge pages, or cannot move them")
 	}
+}
+
+func (r *rank) countHugePageBytes() int {
+	summary, err := procfs.ReadFile(r.vm.pid, "smaps_rollup")
+	check(r.t, err)
+	kibibytes, _ := strconv.Atoi(regexp.MustCompile(`AnonHugePages: +(\d+)`).FindStringSubmatch(summary)[1])
+	return kibibytes << 10
+}
+
+func TestLoadGivesHugePagesWithoutAdvice(t *testing.T) {
+	t.Parallel()
+	skipWithoutHugePages(t)
 	for name, operate := range map[string]func(*rank){
 		"restart": func(r *rank) { r.restart() }, "move": func(r *rank) { r.migrate(func() {}) }, "direct move": func(r *rank) { r.moveDirectly(func() {}) },
 	} {
 		r, fallbackCount := launchLargeMemory(t, 1, stagingPoolSize), -countHugePageFallbacks(t)
 		operate(r)
 		fallbackCount += countHugePageFallbacks(t)
-		summary, err := procfs.ReadFile(r.vm.pid, "smaps_rollup")
-		check(t, err)
-		kibibytes, _ := strconv.Atoi(regexp.MustCompile(`AnonHugePages: +(\d+)`).FindStringSubmatch(summary)[1])
-		if expected := largeMemoryBytes - (1+fallbackCount)*memory.HugePageSize; kibibytes<<10 < expected {
-			t.Errorf("after a %s, %d bytes are in huge pages, expected at least %d", name, kibibytes<<10, expected)
+		if actual, expected := r.countHugePageBytes(), largeMemoryBytes-(1+fallbackCount)*memory.HugePageSize; actual < expected {
+			t.Errorf("after a %s, %d bytes are in huge pages, expected at least %d", name, actual, expected)
 		}
 		mappings, err := procfs.ReadMappingsWithFlags(r.vm.pid)
 		check(t, err)
@@ -165,6 +175,21 @@ func TestLoadGivesHugePagesWithoutAdvice(t *testing.T) {
 			t.Errorf("after a %s, a mapping has MADV_HUGEPAGE", name)
 		}
 	}
+}
+
+func TestCollapseGivesHugePagesBeforeTheFirstSnapshot(t *testing.T) {
+	t.Parallel()
+	skipWithoutHugePages(t)
+	r := launchLargeMemory(t, 1, 0)
+	// A busy machine can outlast the timeout of the collapse's freeze, and then gets none.
+	for r.ctx.Err() == nil && r.countHugePageBytes() == 0 {
+		if err := r.vm.CollapseHugePages(r.ctx, r.vm.pid); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EPERM) {
+			t.Skip("a collapse needs free huge pages: ", err)
+		} else if !errors.Is(err, context.DeadlineExceeded) {
+			check(t, err)
+		}
+	}
+	check(t, r.ctx.Err())
 }
 
 func TestLoadRepeatsTheRangeOfAFailedMove(t *testing.T) {

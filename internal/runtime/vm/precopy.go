@@ -193,16 +193,22 @@ func (c *capture) addRunningProcess(ctx context.Context, pid int, parentPID, par
 	return nil
 }
 
-// visitMappings passes the mappings of a stopped process to visit, unless that is nil.
+// visitMappings passes the mappings of a process to visit, unless that is nil.
 func visitMappings(pid int, visit func([]memory.Mapping)) error {
 	if visit == nil {
 		return nil
 	}
 	mappings, err := procfs.ReadMappings(pid)
-	if err == nil {
-		visit(listTrackedMappings(slices.DeleteFunc(mappings, isWorkArea)))
+	if err != nil {
+		return err
 	}
-	return err
+	var previousEnd uint64
+	visit(listTrackedMappings(slices.DeleteFunc(mappings, func(mapping procfs.Mapping) bool {
+		isOutOfOrder := mapping.Start < previousEnd // Only while it runs.
+		previousEnd = max(previousEnd, mapping.End)
+		return isOutOfOrder || isWorkArea(mapping) || mapping.End > addressSpaceEnd
+	})))
+	return nil
 }
 
 // runWhileFrozen calls function once every system call that the guest had begun has ended or been interrupted.

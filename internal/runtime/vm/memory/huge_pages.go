@@ -33,8 +33,38 @@ func canUseHugePages() bool {
 // It needs CAP_SYS_NICE and Linux 6.7. It works half of the time, because the process cannot change
 // its mappings during a collapse. It skips the chunks for which isFreed is true, because a collapse turns
 // pages that MADV_FREE has released into ordinary ones.
-func CollapseHugePages(ctx context.Context, pid int, isFreed func(chunk sparse.Extent) bool) error {
-	return collapseChunks(ctx, pid, scanQuery{required: pageIsWritten}, isFreed, func(c *collapser, chunk sparse.Extent) error { return c.collapse(chunk) })
+//
+// The process may discard pages of a chunk just before its collapse, which then allocates them again unless their mapping is
+// registered with a userfaultfd. So it first registers those of mappings that are missing. It may return ErrCopyInProgress.
+func (t *Tracker) CollapseHugePages(ctx context.Context, mappings []Mapping, isFreed func(chunk sparse.Extent) bool, freeze FreezeFunc) error {
+	if !t.features.hasScan || !canUseHugePages() {
+		return nil
+	}
+	if err := t.registerForCollapse(ctx, mappings, freeze); err != nil {
+		return err
+	}
+	return collapseChunks(ctx, t.pid, scanQuery{required: pageIsRegistered | pageIsWritten}, isFreed, (*collapser).collapse)
+}
+
+func (t *Tracker) registerForCollapse(ctx context.Context, mappings []Mapping, freeze FreezeFunc) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.isCopyInProgressLocked() {
+		return ErrCopyInProgress
+	}
+	if t.userfaultfd == nil {
+		return nil
+	}
+	space, err := openAddressSpace(t.pid, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer space.close()
+	pages, err := space.scanMappings(mappings, t.features)
+	if err != nil {
+		return err
+	}
+	return t.registerLiveMappingsLocked(ctx, space, mappings, pages, freeze)
 }
 
 // collapser has the files of the process whose chunks it collapses.
@@ -67,11 +97,16 @@ func collapseChunks(ctx context.Context, pid int, query scanQuery, isFreed func(
 		return err
 	}
 	for chunk := range pages.split(chunkSize) {
-		if chunk.Length < chunkSize || isFreed(chunk) || !c.space.isExclusive(pageSet{chunk}) {
+		if chunk.Length < chunkSize || !c.space.isExclusive(pageSet{chunk}) {
 			continue // A collapse would duplicate the pages that the process shares after a fork.
 		}
+		// The process may have replaced the mapping since. An error leaves no page.
+		if current, _ := c.space.listPages(chunk, query); current.countBytes() < chunkSize || isFreed(chunk) {
+			continue
+		}
 		startTime := time.Now()
-		if err := visit(c, chunk); err != nil {
+		// A process that has freed this chunk meanwhile would do so with others, each of which then stays allocated.
+		if err := visit(c, chunk); err != nil || isFreed(chunk) {
 			return err
 		}
 		select {

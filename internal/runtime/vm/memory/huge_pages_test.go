@@ -24,7 +24,7 @@ func TestCollapseAddsNoMemoryAndLosesNoChange(t *testing.T) {
 	f.fill(partial, chunkSize-pageSize, 3)
 	f.fill(full, chunkSize, 4)
 	before := scanChild(t, f)
-	if err := CollapseHugePages(t.Context(), f.process.Pid, isNeverFreed); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EPERM) {
+	if err := f.tracker.CollapseHugePages(t.Context(), f.listMappings(), isNeverFreed, f.visitMappings); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EPERM) {
 		t.Skip(err)
 	} else {
 		check(t, err)
@@ -87,7 +87,7 @@ func TestFewWrittenHugePagesAreCopiedWholeAndManyStayTracked(t *testing.T) {
 		f := newFixture(t, withTracking, 0)
 		f.mapAnonymous(arenaStart, 8*chunkSize)
 		f.fill(arenaStart, 8*chunkSize, 1)
-		skipWithoutCollapse(t, CollapseHugePages(t.Context(), f.process.Pid, isNeverFreed))
+		skipWithoutCollapse(t, f.tracker.CollapseHugePages(t.Context(), f.listMappings(), isNeverFreed, f.visitMappings))
 		f.startTracking()
 		for value := range uint64(2) {
 			f.store(StoreRequest{Start: arenaStart, End: arenaStart + writtenCount*chunkSize, RunBytes: pageSize, StrideBytes: chunkSize, Value: value + 2})
@@ -144,5 +144,34 @@ func TestCollapseWaitsForTheEndOfALiveCopy(t *testing.T) {
 			}
 			check(t, f.tracker.CollapseStableChunks(t.Context(), isNeverFreed, f.visitMappings))
 		})
+	}
+}
+
+func TestCollapseAllocatesNoPageThatIsFreedMeanwhile(t *testing.T) {
+	skipWithoutCollapse(t, nil)
+	for _, advice := range []uint64{unix.MADV_DONTNEED, unix.MADV_FREE} {
+		const chunkCount = 3
+		f := newFixture(t, withTracking, 0)
+		f.mapAnonymous(arenaStart, chunkCount*chunkSize)
+		f.runSyscall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1)
+		f.fill(arenaStart, chunkCount*chunkSize, 1)
+		f.runSyscall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)
+		var freed pageSet
+		// It frees half of each chunk just after the last check before its collapse.
+		freeAfterCheck := func(chunk sparse.Extent) bool {
+			if freed.overlaps(chunk) {
+				return advice == unix.MADV_FREE
+			}
+			freed.add(chunk)
+			f.runSyscall(unix.SYS_MADVISE, chunk.Offset, chunkSize/2, advice)
+			return false
+		}
+		skipWithoutCollapse(t, f.tracker.CollapseHugePages(t.Context(), f.listMappings(), freeAfterCheck, f.visitMappings))
+		if expectedBytes := map[uint64]uint64{unix.MADV_DONTNEED: chunkCount * chunkSize, unix.MADV_FREE: chunkSize}[advice]; freed.countBytes() != expectedBytes {
+			t.Errorf("with advice %d, the collapse visited %#x, expected %d bytes", advice, freed, expectedBytes)
+		}
+		if populatedBytes := scanChild(t, f).populated.countBytes(); advice == unix.MADV_DONTNEED && populatedBytes != chunkCount*chunkSize/2 {
+			t.Errorf("%d bytes are populated, expected %d", populatedBytes, chunkCount*chunkSize/2)
+		}
 	}
 }

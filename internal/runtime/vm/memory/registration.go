@@ -72,12 +72,12 @@ func (t *Tracker) registerMappingsLocked(space *addressSpace, mappings []Mapping
 var stalePages = scanQuery{excluded: pageIsRegistered | pageIsWritten, anyOf: pageIsPresent | pageIsSwapped}
 
 // registerLiveMappingsLocked freezes the running process only if mappings has one to register.
-func (t *Tracker) registerLiveMappingsLocked(ctx context.Context, space *addressSpace, mappings []Mapping, pages pageStates, options Options) error {
+func (t *Tracker) registerLiveMappingsLocked(ctx context.Context, space *addressSpace, mappings []Mapping, pages pageStates, freeze FreezeFunc) error {
 	missing, kept := t.planRegistrationLocked(mappings, pages)
 	if t.registered = t.registered.intersect(kept); len(missing) == 0 {
 		return nil
 	}
 	var registerError error
-	err := options.Freeze(ctx, func(current []Mapping) { registerError = t.registerMappingsLocked(space, current, pages) })
+	err := freeze(ctx, func(current []Mapping) { registerError = t.registerMappingsLocked(space, current, pages) })
 	return errors.Join(err, registerError)
 }

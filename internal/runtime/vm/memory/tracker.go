@@ -320,7 +320,7 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 	if !options.Live {
 		err = t.registerMappingsLocked(space, mappings, pages)
 	} else {
-		err = t.registerLiveMappingsLocked(ctx, space, mappings, pages, options)
+		err = t.registerLiveMappingsLocked(ctx, space, mappings, pages, options.Freeze)
 	}
 	if err != nil || options.DefersPages {
 		return pages, err
