@@ -175,6 +175,8 @@ func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence
 func (c *Core) endStandby(j *job) {
 	if j.wait.standby.err != nil {
 		j.wait.graceUntil = c.uptime + c.detector.limits.Max
+	} else if j.isStopInherited { // The previous leader may have granted that.
+		j.wait.graceUntil = max(j.wait.graceUntil, c.detector.limits.Max)
 	}
 	c.setStandby(j, standby{})
 }

@@ -65,6 +65,8 @@ type job struct {
 	probeAt   time.Duration
 	// stopRequestedAt is when the coordinator was asked to end the job.
 	stopRequestedAt time.Duration
+	// isStopInherited is set if the job had a stop request when this term began.
+	isStopInherited bool
 
 	// replicas is the newest plan's second holder of each rank's image, and then of the directory.
 	replicas []string
@@ -159,6 +161,7 @@ func (c *Core) loadJob(record *statepb.JobRecord) {
 	if record.GetUsage() != nil {
 		j.usageTime = c.now.Add(-min(max(c.now.Sub(record.GetSaveTime().AsTime()), 0), maxUnsavedUsageTime))
 	}
+	j.isStopInherited = j.GetStopRequest() != nil
 	j.runTime = runTimeReading{value: record.GetRunTime().AsDuration(), readAt: c.uptime}
 }
 

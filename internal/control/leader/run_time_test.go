@@ -56,3 +56,26 @@ func TestRollbackTurnsTheRunningTimeBack(t *testing.T) {
 	h.advance(6 * time.Second)
 	h.expectStopRequest(job, true)
 }
+
+func TestNewLeaderLetsACanceledJobWaitForItsOutage(t *testing.T) {
+	h := newHarness(t, 2)
+	job := h.runWithWorkAtRisk(newSpec(4))
+	silentHost := map[string]string{"host-0": "host-1", "host-1": "host-0"}[job.GetCoordinator()]
+	h.agents[silentHost].state = agentPaused
+	waitInOutage := func(start, end time.Duration) {
+		for duration := start; duration < end; duration += time.Second {
+			h.advance(time.Second)
+			outage := &gangpb.Outage{Duration: durationpb.New(duration), SilentHosts: []string{silentHost}}
+			report := &gangpb.HostReport{Progress: map[string]*gangpb.JobProgress{job.GetId(): {Incarnation: 1, Outage: outage}}}
+			h.check(h.core.Report(job.GetCoordinator(), h.agents[job.GetCoordinator()].session, report))
+		}
+	}
+	waitInOutage(0, 2*time.Minute)
+	h.check(h.core.CancelJob(admin, job.GetId()))
+	h.flush()
+	h.failOver()
+	waitInOutage(120*time.Second, 170*time.Second)
+	h.expectJob(job, "running", 1, "")
+	waitInOutage(170*time.Second, 190*time.Second)
+	h.expectJob(job, "canceled", 1, "")
+}
