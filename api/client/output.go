@@ -101,6 +101,9 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 		request := &gangpb.DownloadOutputRequest{JobId: job.GetId(), RestoredInputs: restoredInputs}
 		if download.log != nil && isOnlyUnpublishedOutputNeeded(job) {
 			request.PublishedCheckpointId = job.GetCheckpoint().GetId()
+			if len(download.summary.Warnings) == 0 {
+				download.summary.Warnings = slices.Clone(job.GetPublication().GetWarnings())
+			}
 		}
 		if request.WrittenVersions, err = lease.ListWrittenVersions(); err != nil {
 			return err
