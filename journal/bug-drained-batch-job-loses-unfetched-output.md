@@ -6,6 +6,6 @@ Cause: a job counted as having changed nothing if its last directory equaled the
 
 Fix: only the input counts.
 
-Test: `test/regression/operator/drained-batch-job-loses-unfetched-output`.
+Test: `TestBatchOutputThatEqualsALaterCheckpointIsKeptUntilFetched`. The reproducer on a real cluster passes too. It needs 1,000 jobs, under which a manager on an overloaded disk lost its leadership in 2 of 6 runs, so it is not in the suite.
 
 Cost: none.

@@ -164,3 +164,17 @@ func TestRequeueDoesNotReviveACanceledDependent(t *testing.T) {
 	h.submit(newRequeueSpec(first))
 	h.expectJob(dependent, "canceled", 0, "it runs after")
 }
+
+func TestBatchOutputThatEqualsALaterCheckpointIsKeptUntilFetched(t *testing.T) {
+	h := newHarness(t, 2)
+	job := h.startBatchJob(newBatchSpec(""))
+	saved := h.commit(job)
+	request, err := h.buildCommit(saved)
+	h.check(err)
+	request.Checkpoint.Directory.Reference = saved.GetCheckpoint().GetDirectory().GetReference()
+	request.Checkpoint.Ranks, request.Continuation, request.Result = nil, gangpb.Continuation_CONTINUATION_END, success
+	h.check(h.core.CommitCheckpoint(job.GetCoordinator(), request))
+	if h.flush(); !h.expectJob(job, "succeeded", 1, "").GetHasUnfetchedOutput() {
+		t.Error("has_unfetched_output is false for an output that differs from the input")
+	}
+}
