@@ -124,7 +124,7 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 		download.log.RecordWritten(job)
 	}
 	request := &gangpb.ConfirmOutputRequest{IsPartial: download.summary.IsPartial, IsInOutputDirectory: (isOwner || len(job.GetSpec().GetRoots()) == 0) && delivery.IsOutputDirectory(job, download.directory)}
-	if job.IsOutputUnwritten() && !request.IsPartial || job.GetOutputDelivery().GetIsStalled() {
+	if job.IsOutputUnwritten() && (!request.IsPartial || request.IsInOutputDirectory) || job.GetOutputDelivery().GetIsStalled() {
 		c.confirmOutput(ctx, job, request)
 	}
 	return nil

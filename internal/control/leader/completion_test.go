@@ -178,3 +178,15 @@ func TestBatchOutputThatEqualsALaterCheckpointIsKeptUntilFetched(t *testing.T) {
 		t.Error("has_unfetched_output is false for an output that differs from the input")
 	}
 }
+
+func TestPartialOutputOfAClientEndsTheJobAsUnwritten(t *testing.T) {
+	h := newHarness(t, 3)
+	earlier := h.run(newAttachedSpec())
+	afterEnd := h.submit(newConditionalSpec(earlier, gangpb.DependencyCondition_DEPENDENCY_CONDITION_ENDED, true))
+	afterSuccess := h.submit(newConditionalSpec(earlier, gangpb.DependencyCondition_DEPENDENCY_CONDITION_SUCCEEDED, true))
+	checkpointID := h.commitOutput(earlier, success).GetCheckpoint().GetId()
+	h.check(h.core.ConfirmOutput(admin, &gangpb.ConfirmOutputRequest{Job: earlier.GetId(), CheckpointId: checkpointID, IsPartial: true, IsInOutputDirectory: true}))
+	h.flush()
+	h.expectJob(afterEnd, "starting", 1, "")
+	h.expectJob(afterSuccess, "canceled", 0, "not written")
+}

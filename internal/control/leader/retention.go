@@ -41,6 +41,9 @@ func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputR
 		c.tasks.resetTask(&j.task)
 		j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN}
 	}
+	if request.GetIsInOutputDirectory() && request.GetIsPartial() && j.awaitsClient() {
+		c.delivery.failDelivery(j, "a client could not write all of it to its paths")
+	}
 	isElsewhere := j.IsOutputUnwritten() && !request.GetIsInOutputDirectory() && j.GetSpec().GetOutputDirectory() != ""
 	if isElsewhere && j.IsDeliveryPending() {
 		return nil // The delivery decides whether the output is written.
