@@ -12,6 +12,8 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/lestrrat-go/strftime"
+
 	"github.com/gang-cluster/gang/internal/base/hostlist"
 )
 
@@ -145,7 +147,21 @@ func (s *Session) formatTime(unixSeconds int64, unset string) string {
 	if unixSeconds == 0 {
 		return unset
 	}
-	return time.Unix(unixSeconds, 0).In(s.Now.Location()).Format("2006-01-02T15:04:05")
+	return s.timeFormat.FormatString(time.Unix(unixSeconds, 0).In(s.Now.Location()))
+}
+
+const timeFormatVariable = "SLURM_TIME_FORMAT"
+
+// parseTimeFormat takes the value of timeFormatVariable.
+func parseTimeFormat(pattern string) (*strftime.Strftime, error) {
+	if pattern == "" || pattern == "standard" {
+		pattern = "%Y-%m-%dT%H:%M:%S"
+	}
+	format, err := strftime.New(pattern, strftime.WithUnixSeconds('s'))
+	if err != nil || !strings.Contains(pattern, "%") {
+		return nil, fmt.Errorf("%s is %q, expected \"standard\" or a format of strftime(3) without flags, such as %%s", timeFormatVariable, pattern)
+	}
+	return format, nil
 }
 
 // formatClock returns [DAYS-]HH:MM:SS.

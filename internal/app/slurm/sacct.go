@@ -14,7 +14,7 @@ import (
 )
 
 var sacctCommand = &Command{
-	Name: "sacct", Summary: "List jobs, with the results of those that have ended", run: (*Session).runSacct,
+	Name: "sacct", printsTimes: true, Summary: "List jobs, with the results of those that have ended", run: (*Session).runSacct,
 	variables: map[string]string{"SACCT_FORMAT": "format"},
 	options: newOptionTable(optionApplied, `A|account|accounts= a|allusers b|brief delimiter= E|endtime= o|format|fields= h|help e|helpformat j|jobs= name=
 		N|nodelist= n|noheader p|parsable P|parsable2 r|partition= S|starttime= s|state= u|user|uid=`).join(

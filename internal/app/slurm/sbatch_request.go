@@ -154,10 +154,29 @@ func (r *batchRequest) parseTasks() error {
 	// With --ntasks, --ntasks-per-node is only a maximum.
 	vmSize := min(max(tasksPerNode, 1), taskCount)
 	if minNodeCount > 0 {
-		vmSize = min((taskCount+minNodeCount-1)/minNodeCount, cmp.Or(tasksPerNode, taskCount))
+		if vmSize, err = selectNodeSize(taskCount, minNodeCount, maxNodeCount, tasksPerNode); err != nil {
+			return err
+		}
 	}
 	r.job.RankCount, r.job.RanksPerVM = taskCount, vmSize
 	return nil
+}
+
+// selectNodeSize returns the tasks of each node but the last, such that the number of nodes is in the range. tasksPerNode may be 0.
+func selectNodeSize(taskCount, minNodeCount, maxNodeCount, tasksPerNode config.Count) (config.Count, error) {
+	divideTasks := func(divisor config.Count) config.Count { return (taskCount + divisor - 1) / divisor }
+	size := divideTasks(maxNodeCount)
+	if tasksPerNode > 0 {
+		size = min(divideTasks(minNodeCount), tasksPerNode)
+	}
+	fewerCount := divideTasks(size)
+	for size > 1 && divideTasks(size) < minNodeCount {
+		size--
+	}
+	if moreCount := divideTasks(size); moreCount > maxNodeCount {
+		return 0, fmt.Errorf("--ntasks %d does not fit --nodes %d, because all nodes but the last have the same number of tasks; use --nodes %d or %d", taskCount, minNodeCount, fewerCount, moreCount)
+	}
+	return size, nil
 }
 
 // parseMemory takes the last of --mem and --mem-per-cpu. The default is that of `gang run`, for each CPU.

@@ -173,9 +173,10 @@ func (s *Session) selectEnvironment(ctx context.Context, export string) (inherit
 	// They describe the job in which sbatch runs, if any.
 	own := slices.DeleteFunc(slices.Clone(s.Submitter.Environment), func(entry string) bool { return strings.HasPrefix(entry, "SLURM_") })
 	items, variables := splitExport(cmp.Or(export, "ALL")), parseVariables(own)
-	mode := strings.ToUpper(items[0])
-	if slices.Contains([]string{"ALL", "NONE", "NIL"}, mode) {
-		if items = items[1:]; mode != "ALL" && len(items) > 0 {
+	mode := ""
+	if index := slices.IndexFunc(items, func(item string) bool { return slices.Contains([]string{"ALL", "NONE", "NIL"}, strings.ToUpper(item)) }); index >= 0 {
+		mode = strings.ToUpper(items[index])
+		if items = slices.Delete(items, index, index+1); mode != "ALL" && len(items) > 0 {
 			return nil, nil, fmt.Errorf("%s takes no variables", mode)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 const scontrolOperands = "show hostnames|hostlist|hostlistsorted|config|job ..., hold|release|suspend|resume|requeue JOB..., update JobId=JOB TimeLimit=TIME, or ping"
 
 var scontrolCommand = &Command{
-	Name: "scontrol", Summary: "Show and control jobs, and expand host lists", operands: scontrolOperands, run: (*Session).runScontrol,
+	Name: "scontrol", printsTimes: true, Summary: "Show and control jobs, and expand host lists", operands: scontrolOperands, run: (*Session).runScontrol,
 	options: newOptionTable(optionApplied, "h|help o|oneliner").join(
 		newOptionTable(optionIgnored, "a|all M|clusters|cluster= d|details federation hide local Q|quiet v|verbose"),
 		newRefusedOptions("use `gang status --json`", "json? yaml?"),

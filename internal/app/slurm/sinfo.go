@@ -14,7 +14,7 @@ import (
 )
 
 var sinfoCommand = &Command{
-	Name: "sinfo", Summary: "List the hosts, as one partition", run: (*Session).runSinfo,
+	Name: "sinfo", printsTimes: true, Summary: "List the hosts, as one partition", run: (*Session).runSinfo,
 	variables: map[string]string{"SINFO_FORMAT": "format"},
 	options: newOptionTable(optionApplied, "o|format= O|Format= N|Node n|nodes= h|noheader p|partition= t|states= s|summarize R|list-reasons").join(
 		newOptionTable(optionIgnored, "a|all M|clusters|cluster= e|exact federation hide local l|long noconvert S|sort= v|verbose"),

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lestrrat-go/strftime"
+
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/app/jobspec"
@@ -51,7 +53,8 @@ type Session struct {
 	// FormatError returns the text of an error from the cluster.
 	FormatError func(error) string
 
-	userNames map[uint32]string
+	userNames  map[uint32]string
+	timeFormat *strftime.Strftime
 }
 
 // Command is one of Slurm's programs.
@@ -60,6 +63,7 @@ type Command struct {
 	// IsPlaceholder is set for a program that exists only because clients call it.
 	IsPlaceholder bool
 	operands      string
+	printsTimes   bool
 	// variables maps environment variables to the options for which they are defaults.
 	variables map[string]string
 	options   optionTable
@@ -92,6 +96,11 @@ func (c *Command) Run(ctx context.Context, s *Session, arguments []string) error
 	defaults, err := s.parseOptionVariables(c.options, c.variables)
 	if err != nil {
 		return err
+	}
+	if c.printsTimes {
+		if s.timeFormat, err = parseTimeFormat(parseVariables(s.Submitter.Environment)[timeFormatVariable]); err != nil {
+			return err
+		}
 	}
 	// An option that takes a list replaces its default, like any other.
 	defaults.settings = slices.DeleteFunc(defaults.settings, func(entry setting) bool { return line.has(entry.name) })

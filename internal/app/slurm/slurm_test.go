@@ -224,6 +224,8 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		{"sbatch --n 2 --wrap true", "", "ambiguous"},
 		{"sbatch --mem=0 --wrap true", "", "--mem: 0"},
 		{"sbatch -t 1h --wrap true", "", "--time"},
+		{"sbatch -N 30 -n 256 --wrap true", "", "use --nodes 29 or 32"},
+		{"sbatch --export=A=1,NONE --wrap true", "", "takes no variables"},
 		{"sbatch -N 1 -n 4 --ntasks-per-node 2 --wrap true", "", "exceeds"},
 		{"sbatch -a 0-1000 --wrap true", "", "more than 1000"},
 		{"sbatch -d afterok:1?afterok:2 --wrap true", "", "alternatives"},
@@ -261,6 +263,8 @@ func TestOptionsSelectResources(t *testing.T) {
 		"--nodes=2-2 --tasks-per-node=4 --mem 16GB -t 1:01": "8 tasks, 4 a node, 1 CPUs, 4096 MiB, 2m0s",
 		"-N 2 -n 5 --mem 4g --mem-per-cpu=100 -t 2-12":      "5 tasks, 3 a node, 1 CPUs, 100 MiB, 60h0m0s",
 		"-N 4 -n 2 -t 1:2:0 --exclusive --qos=x":            "2 tasks, 1 a node, 1 CPUs, 512 MiB, 1h2m0s",
+		"-N 1-32 -n 256":                                    "256 tasks, 8 a node, 1 CPUs, 512 MiB, 0s",
+		"-N 4-6 -n 6 --ntasks-per-node 2":                   "6 tasks, 1 a node, 1 CPUs, 512 MiB, 0s",
 		"-n 6 --ntasks-per-node 4 -t UNLIMITED":             "6 tasks, 4 a node, 1 CPUs, 512 MiB, 0s",
 	} {
 		spec := submitScript(t, t.TempDir(), "sbatch "+options, "#!/bin/sh\n").specs[0]

@@ -12,7 +12,7 @@ import (
 )
 
 var squeueCommand = &Command{
-	Name: "squeue", Summary: "List the jobs in the queue", operands: "[JOB,...]", variables: squeueVariables, run: (*Session).runSqueue,
+	Name: "squeue", printsTimes: true, Summary: "List the jobs in the queue", operands: "[JOB,...]", variables: squeueVariables, run: (*Session).runSqueue,
 	options: newOptionTable(optionApplied, `A|account= r|array o|format= O|Format= j|jobs? l|long me n|name= w|nodelist= h|noheader
 		p|partition= S|sort= start t|states= u|user|users=`).join(
 		newOptionTable(optionIgnored, "a|all M|clusters|cluster= federation hide local noconvert only-job-state P|priority sibling v|verbose"),
