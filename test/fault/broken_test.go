@@ -3,6 +3,7 @@ package fault
 import (
 	"cmp"
 	"flag"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,8 +18,12 @@ import (
 
 var brokenFlag = flag.Bool("broken", false, "run TestBrokenBuilds, which builds gang once for each defect")
 
-// firstGate is the step in which a job waits for its fault.
-const firstGate = 30
+const (
+	// firstGate is the step in which a job waits for its fault.
+	firstGate = 30
+	// snapshotDelayName is a file in the shared directory. While it exists, one defect delays its snapshot.
+	snapshotDelayName = "snapshot-delay"
+)
 
 // defect is a deliberate bug, with a fault that exposes it and the promise that it breaks.
 type defect struct {
@@ -45,6 +50,10 @@ var defects = []defect{
 	{"commit without fsync", []mutation.Substitution{
 		{File: "internal/storage/store/vfs/os.go", Old: "unix.Fdatasync(f.descriptor)", New: "nil"},
 		{File: "internal/storage/store/vfs/os.go", Old: "return directory.Sync()", New: "return nil"},
+		// The fsync of any other file, such as a record copy, would commit the journal of the host's disk.
+		{File: "internal/base/atomicfile/atomicfile.go", Old: "temporary.Sync()", New: "syncUnlessAgent(temporary)"},
+		{File: "internal/base/atomicfile/atomicfile.go", Old: "directory.Sync(), directory.Close()) }", New: `syncUnlessAgent(directory), directory.Close()) }
+			func syncUnlessAgent(file *os.File) error { if os.Args[1] == "agent" { return nil }; return file.Sync() }`},
 	}, cutPowerAfterCommit, PromiseOutput, nil},
 
 	{"direct writes store zeros", []mutation.Substitution{
@@ -64,7 +73,7 @@ var defects = []defect{
 				return
 			}
 			i.openGatesBefore(step)
-			if !i.isAdvancingTo(step - 1) {
+			if !i.waitForJob(func() bool { return i.hasCompletedStep(step - 1) }) {
 				return
 			}
 		}
@@ -88,27 +97,20 @@ var defects = []defect{
 		i.managers[1].kill()
 		// These steps take twice the interval.
 		i.openGatesBefore(firstGate + 170)
-		i.isAdvancingTo(firstGate + 169)
+		i.waitForJob(func() bool { return i.hasCompletedStep(firstGate+169) || i.isHeld() })
 		i.getLastRankHost().kill()
 		i.waitForNodes()
 	}, PromiseLostWork, func(c *cluster) { c.shapes[0].Interval = scenarioShape.Interval }},
 
 	{"job directory not rolled back", []mutation.Substitution{
-		{File: "internal/host/worker/cut.go", Old: `"slices"`, New: `"slices"; "time"`},
+		{File: "internal/host/worker/cut.go", Old: `"slices"`, New: `"os"; "slices"; "time"`},
 		{File: "internal/host/worker/cut.go", Old: `saver.startSharedImage("job directory",`, New: `j.shared.directoryImages.discard()
-			// Each step adds about 100 bytes to the log.
-			for size, end := j.shared.log.GetSize()+2000, time.Now().Add(3*time.Second); !j.stopped && j.shared.log.GetSize() < size && time.Now().Before(end); {
-				time.Sleep(10 * time.Millisecond)
+			for path := os.Getenv("` + sharedDirectoryVariable + `") + "/` + snapshotDelayName + `"; ; time.Sleep(10 * time.Millisecond) {
+				if _, err := os.Stat(path); err != nil { break }
 			}
 			j.shared.directoryImages.snapshot, _ = j.shared.files.Snapshot()
 			saver.startSharedImage("job directory",`},
-	}, func(i *injection) {
-		// The first checkpoint replaces the early one of the schedule. The ranks run during the save of the second.
-		i.commitCheckpoint()
-		i.openGatesBefore(scenarioShape.StepCount)
-		i.commitCheckpoint()
-		i.requestOperation(OperationRestart)
-	}, PromiseOutput, nil},
+	}, restartAfterStepsDuringSave, PromiseOutput, nil},
 
 	{"replayed output printed twice", []mutation.Substitution{
 		{File: "internal/storage/joblog/printer.go", Old: "data, hasDiverged := p.streams[key].skipReplayed(data, reportRevision)", New: "data, hasDiverged, _ := data, false, reportRevision"},
@@ -131,11 +133,16 @@ var defects = []defect{
 		{File: "internal/control/coordinator/liveness.go", Old: "if c.waitsOutSilence() {\n\t\tc.updateOutage()", New: "if false {\n\t\tc.updateOutage()"},
 		{File: "internal/control/coordinator/liveness.go", Old: "c.listSilentHosts($timeouts.Failure); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
 	}, func(i *injection) {
-		job := i.getScenarioJob()
+		_, job := i.pickRunningJob()
 		victim := i.getNode(slices.DeleteFunc(ListJobHosts(job), func(host string) bool { return host == job.Coordinator })[0])
+		outageCount, endTime := i.logs.countEvents(gangpb.EventOutageStarted), time.Now().Add(2500*time.Millisecond)
 		victim.setFrozen(true)
 		defer victim.setFrozen(false)
-		pollUntil(2500*time.Millisecond, func() bool { return i.getScenarioJob().GetState() != job.State })
+		i.waitForJob(func() bool {
+			current := i.getScenarioJob()
+			return current.GetState() != job.State || current.GetIncarnation() != job.Incarnation ||
+				i.logs.countEvents(gangpb.EventOutageStarted) > outageCount && time.Now().After(endTime)
+		})
 	}, PromiseIsolation, nil},
 }
 
@@ -145,16 +152,19 @@ func (i *injection) commitCheckpoint() {
 	requireSuccess(i.t, waitUntil("a confirmed checkpoint", func() bool { return i.getScenarioJob() == nil || i.requestOperation(OperationCheckpoint) }))
 }
 
-// isAdvancingTo returns true once the job has completed step, and false once it has stood still for stallTimeout.
-func (i *injection) isAdvancingTo(step int) (isReached bool) {
-	const stallTimeout = 4 * time.Second
-	startTime := i.history.GetTime()
-	pollUntil(waitTimeout, func() bool {
-		current, stepTime := i.getLastStep(scenarioJob)
-		isReached = current >= step
-		return isReached || i.history.GetTime()-max(startTime, stepTime) > stallTimeout
-	})
-	return isReached
+// waitForJob reports whether condition came true before the scenario's job ended, and within waitTimeout.
+// After that timeout the job counts as hung, which the checker reports.
+func (i *injection) waitForJob(condition func() bool) (isTrue bool) {
+	if !pollUntil(waitTimeout, func() bool { isTrue = condition(); return isTrue || i.getScenarioJob() == nil }) {
+		i.hasHungJob = true
+	}
+	return isTrue
+}
+
+// isHeld requires both a reported hold and 4 s without a step, because that hold may have ended.
+func (i *injection) isHeld() bool {
+	_, stepTime := i.getLastStep(scenarioJob)
+	return i.logs.countEvents(gangpb.EventJobHeld) > 0 && i.history.GetTime()-max(i.record.Time, stepTime) > 4*time.Second
 }
 
 // abortSaveOn keeps the disk of victim full until a requested cut has been aborted.
@@ -172,11 +182,37 @@ func cutPowerAfterCommit(i *injection) {
 	i.cutClusterPower()
 }
 
-// restartAfterMoreSteps leaves an observer 2 s to see that the job has gone back behind either gate.
+// restartAfterMoreSteps keeps all gates closed until the observers have seen the step at which each rank resumes.
 func restartAfterMoreSteps(i *injection) {
 	i.runToGate(100)
 	i.commitCheckpoint()
 	i.runToGate(180)
+	i.closeGates()
+	expectedCount := i.observedRankCount.Load() + int64(scenarioShape.RankCount)
+	if i.requestOperation(OperationRestart) {
+		i.waitForJob(func() bool { return i.observedRankCount.Load() >= expectedCount })
+	}
+}
+
+// restartAfterStepsDuringSave lets the ranks make at least 20 steps after the freeze of a cut, and restarts them from it.
+func restartAfterStepsDuringSave(i *injection) {
+	const lastGateBeforeCut, lastGate = firstGate + 20, firstGate + 40
+	// This checkpoint replaces the early one of the schedule.
+	i.commitCheckpoint()
+	requireSuccess(i.t, os.WriteFile(getSharedPath(snapshotDelayName), nil, 0o644))
+	defer os.Remove(getSharedPath(snapshotDelayName))
+	var isSaving atomic.Bool
+	i.logs.setTrigger(func(record logRecord) { isSaving.CompareAndSwap(false, strings.HasSuffix(record.Step, "Save")) })
+	defer i.logs.setTrigger(nil)
+	i.openGatesBefore(lastGateBeforeCut)
+	isCommitted := make(chan bool, 1)
+	i.tasks.Go(func() { isCommitted <- i.requestOperation(OperationCheckpoint) })
+	requireSuccess(i.t, waitUntil("the save", isSaving.Load))
+	i.runToGate(lastGate)
+	requireSuccess(i.t, os.Remove(getSharedPath(snapshotDelayName)))
+	if !<-isCommitted {
+		i.commitCheckpoint()
+	}
 	i.requestOperation(OperationRestart)
 }
 
@@ -208,7 +244,9 @@ func TestBrokenBuilds(t *testing.T) {
 // runScenario leaves nothing to the machine's speed: gates hold the job, no periodic cut replaces the one that a
 // fault needs, and no host is evicted for being slow.
 func (d defect) runScenario(t *testing.T, gangPath string) *Report {
-	c := startClusterWithWait(t, gangPath, 1, []Shape{scenarioShape}, liveness.DefaultEvictionTimeout)
+	custom := getDefaultSettings()
+	custom.evictionTimeout, custom.commitsOnlyAtSync = liveness.DefaultEvictionTimeout, true
+	c := startCustomCluster(t, gangPath, 1, []Shape{scenarioShape}, custom)
 	c.shapes[0].Interval = time.Hour
 	c.addGates(firstGate)
 	if d.prepare != nil {

@@ -52,6 +52,11 @@ func (s *script) cancel() *script {
 	return s.add(Record{Fault: &Fault{CanceledJob: 1, EndTime: s.getTime() + 10*time.Second}})
 }
 
+func (s *script) launch(launch Launch) *script {
+	s.records[0].Submit.Shape.Launch = launch
+	return s
+}
+
 func (s *script) constrain(hosts ...string) *script {
 	s.records[0].Submit.Shape.Hosts = hosts
 	return s
@@ -271,9 +276,10 @@ func TestCheck(t *testing.T) {
 		"published products":               {newScript().run("a", 0, 1).see(SourceDirectory, "x", "x").see(SourceMessage, "x", "x").see(SourceEnd, "x", "x").exit("result"), nil},
 		"message before its data":          {newScript().run("a", 0, 1).see(SourceMessage, "x", "").see(SourceEnd, "x", "x").exit("result"), []Promise{PromisePublication}},
 		"replayed product":                 {newScript().run("a", 0, 1).see(SourceMessage, "x", "x").see(SourceEnd, "y", "y").exit("result"), []Promise{PromisePublication}},
-		"undone output of a canceled job":  {newScript().run("a", 0, 1).cancel().see(SourceDirectory, "x", "x").see(SourceDirectory, "", "").see(SourceMessage, "y", "y").exit("result"), nil},
-		"undone message of a canceled job": {newScript().run("a", 0, 1).cancel().see(SourceMessage, "x", "x").see(SourceMessage, "y", "y").exit("result"), []Promise{PromisePublication}},
-		"resume undoes an earlier product": {newScript().run("a", 0, 1).see(SourceDirectory, "x", "x").cancel().see(SourceDirectory, "", "").exit("result"), []Promise{PromisePublication}},
+		"undone output of a canceled job":  {newScript().launch(LaunchBatchScript).run("a", 0, 1).cancel().see(SourceDirectory, "x", "x").see(SourceDirectory, "", "").see(SourceMessage, "y", "y").exit("result"), nil},
+		"undone output of an MPI job":      {newScript().run("a", 0, 1).cancel().see(SourceDirectory, "x", "x").see(SourceDirectory, "", "").see(SourceMessage, "y", "y").exit("result"), []Promise{PromisePublication}},
+		"undone message of a canceled job": {newScript().launch(LaunchBatchScript).run("a", 0, 1).cancel().see(SourceMessage, "x", "x").see(SourceMessage, "y", "y").exit("result"), []Promise{PromisePublication}},
+		"resume undoes an earlier product": {newScript().launch(LaunchBatchScript).run("a", 0, 1).see(SourceDirectory, "x", "x").cancel().see(SourceDirectory, "", "").exit("result"), []Promise{PromisePublication}},
 		"missing product":                  {newScript().run("a", 0, 1).see(SourceMessage, "", "").see(SourceEnd, "", "").exit("result"), []Promise{PromisePublication}},
 		"missing message":                  {newScript().run("a", 0, 1).see(SourceEnd, "x", "x").exit("result"), []Promise{PromisePublication}},
 		"lossless restart":                 {newScript().run("a", 0, 5).drain("a").place(2, "b").run("b", 5, 10).exit("result"), nil},

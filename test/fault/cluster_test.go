@@ -44,6 +44,8 @@ type settings struct {
 	// maxStoreBytes is that of Usage.
 	diskBytes, maxStoreBytes int64
 	evictionTimeout          time.Duration
+	// commitsOnlyAtSync keeps ext4 from making changes durable periodically, or at a rename.
+	commitsOnlyAtSync bool
 	// hasRacks gives each host a rack, and its name as a label.
 	hasRacks bool
 	// limit applies to the user of all jobs, unless it is zero.
@@ -90,10 +92,16 @@ type cluster struct {
 	lastCorruptedJob int
 	// stepFaultIndex is the position in the walk through all step faults.
 	stepFaultIndex int
+	// hasHungJob is set once a scenario has waited waitTimeout for its job.
+	hasHungJob bool
+	// observedRankCount counts the processes whose first step an observer knows.
+	observedRankCount atomic.Int64
 
 	mu sync.Mutex
 	// lastSteps has the newest step of each job's rank 0.
 	lastSteps map[int]Record
+	// firstJobSteps has the newest step of each rank of the job with the number scenarioJob.
+	firstJobSteps map[int]int
 }
 
 // startCluster starts the nodes and observers. It submits no job.
@@ -109,7 +117,7 @@ func startClusterWithWait(t *testing.T, gangPath string, seed uint64, shapes []S
 
 func startCustomCluster(t *testing.T, gangPath string, seed uint64, shapes []Shape, custom settings) *cluster {
 	number := lastClusterNumber.Add(1)
-	c := &cluster{t: t, name: fmt.Sprintf("cluster%d", number), gangPath: gangPath, random: rand.New(rand.NewPCG(seed, 0)), lastSteps: map[int]Record{}}
+	c := &cluster{t: t, name: fmt.Sprintf("cluster%d", number), gangPath: gangPath, random: rand.New(rand.NewPCG(seed, 0)), lastSteps: map[int]Record{}, firstJobSteps: map[int]int{}}
 	c.settings, c.faultKinds = custom, faultKinds
 	c.placementRandom = rand.New(rand.NewPCG(0, seed))
 	stepperPath, shapes := prepareShapes(t, shapes)
@@ -147,6 +155,7 @@ func startCustomCluster(t *testing.T, gangPath string, seed uint64, shapes []Sha
 		observer := &Observer{
 			History: c.history, Host: host.name, SlotCount: c.slotCount, MaxStoreBytes: c.maxStoreBytes, StoreDirectory: host.getDiskPath("store"),
 			ListProcesses: host.listProcesses, IsPaused: host.isPaused.Load, OnStep: c.recordStep, HasBatchJobs: slices.ContainsFunc(shapes, Shape.isBatch),
+			OnFirstSample: c.recordFirstSample,
 		}
 		c.tasks.Go(func() { observer.Run(c.ctx) })
 	}
@@ -249,11 +258,24 @@ func (c *cluster) getNode(name string) *node {
 }
 
 func (c *cluster) recordStep(step Step) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if step.Job == scenarioJob {
+		c.firstJobSteps[step.Rank] = step.Current
+	}
 	if step.Rank == 0 {
-		c.mu.Lock()
-		defer c.mu.Unlock()
 		c.lastSteps[step.Job] = Record{Time: c.history.GetTime(), Step: &step}
 	}
+}
+
+// recordFirstSample covers a process that has reached a gate before its observer saw it, and so has no step to record.
+func (c *cluster) recordFirstSample(step Step) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if step.Job == scenarioJob {
+		c.firstJobSteps[step.Rank] = step.Current
+	}
+	c.observedRankCount.Add(1)
 }
 
 // getLastStep returns the newest step of a job's rank 0, and its time.

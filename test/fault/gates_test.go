@@ -23,8 +23,29 @@ func (c *cluster) openGatesBefore(step int) {
 	}
 }
 
-// runToGate returns once the scenario's job has completed the steps before step.
+// closeGates stops the job at its next gate, also after a rollback.
+func (c *cluster) closeGates() {
+	paths, err := filepath.Glob(filepath.Join(c.shapes[0].GateDirectory, "*"))
+	requireSuccess(c.t, err)
+	for _, path := range paths {
+		requireSuccess(c.t, os.Remove(path))
+	}
+}
+
+// hasCompletedStep reports whether every rank of the scenario's job has completed step.
+func (c *cluster) hasCompletedStep(step int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for rank := range c.shapes[0].RankCount {
+		if c.firstJobSteps[rank] < step {
+			return false
+		}
+	}
+	return true
+}
+
+// runToGate returns once every rank of the scenario's job has completed the steps before step.
 func (c *cluster) runToGate(step int) {
 	c.openGatesBefore(step)
-	c.waitForStep(scenarioJob, step-1)
+	requireSuccess(c.t, waitUntil("the gate of step "+strconv.Itoa(step), func() bool { return c.hasCompletedStep(step - 1) }))
 }

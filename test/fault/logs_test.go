@@ -41,6 +41,8 @@ type logServer struct {
 	trigger   func(logRecord)
 	leader    string
 	hasPanics bool
+	// eventCounts counts the logged events by type. A coordinator and the leader may each log the same one.
+	eventCounts map[string]int
 }
 
 type logFile struct {
@@ -52,7 +54,7 @@ func startLogServer(t *testing.T, mountPoint, outputPath string) *logServer {
 	file, err := os.Create(outputPath)
 	requireSuccess(t, err)
 	requireSuccess(t, os.MkdirAll(mountPoint, 0o755))
-	s := &logServer{mountPoint: mountPoint, file: file}
+	s := &logServer{mountPoint: mountPoint, file: file, eventCounts: map[string]int{}}
 	// go-fuse opens the device without O_CLOEXEC. A node that inherited it would keep the connection
 	// open after this process is killed, and wait forever for its own write.
 	syscall.ForkLock.RLock()
@@ -83,6 +85,12 @@ func (s *logServer) getLeader() string {
 	return s.leader
 }
 
+func (s *logServer) countEvents(eventType string) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.eventCounts[eventType]
+}
+
 func (s *logServer) appendLine(source, text string) {
 	fmt.Fprintf(s.file, "%s: %s\n", source, text)
 }
@@ -105,6 +113,7 @@ func (f *logFile) Write(_ context.Context, _ fs.FileHandle, data []byte, _ int64
 	if json.Unmarshal(data, &record) != nil {
 		s.hasPanics = s.hasPanics || bytes.HasPrefix(data, []byte("panic: ")) || bytes.HasPrefix(data, []byte("fatal error: "))
 	}
+	s.eventCounts[record.Event]++
 	if record.Event == "leader_elected" {
 		s.leader = record.Node
 	}

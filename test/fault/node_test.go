@@ -141,6 +141,9 @@ func (n *node) mountDisk() {
 		// The image is in memory, and would otherwise keep every block that was ever written.
 		options += ",discard"
 	}
+	if n.cluster.commitsOnlyAtSync {
+		options += ",commit=3600,noauto_da_alloc"
+	}
 	n.runInside("mount", "-o", options, n.getPath("disk.img"), n.getPath("disk"))
 }
 

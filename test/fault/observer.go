@@ -49,6 +49,8 @@ type Observer struct {
 	IsPaused func() bool
 	// OnStep, if set, is called with each recorded step.
 	OnStep func(Step)
+	// OnFirstSample, if set, is called for each process once the step at which it begins is known. Job is 0 before it has published one.
+	OnFirstSample func(Step)
 
 	// processes has a nil value for a process that runs no program of a job.
 	processes map[int]*observedVM
@@ -170,6 +172,7 @@ func (o *Observer) sampleVM(pid int, vm *observedVM) bool {
 	sampleTime := time.Now()
 	name, isStopped, exists := readProcessState(vm.statFile)
 	vm.addSample(sampleTime, isStopped || o.IsPaused != nil && o.IsPaused())
+	wasBlank := vm.step < 0
 	if name == StepperName && vm.step < 0 {
 		// The process has yet to publish step 0, which the next sample may miss.
 		vm.step, vm.unobservedTime, vm.firstSampleTime = 0, time.Since(vm.blankTime), sampleTime
@@ -190,6 +193,9 @@ func (o *Observer) sampleVM(pid int, vm *observedVM) bool {
 		if o.OnStep != nil {
 			o.OnStep(step)
 		}
+	}
+	if wasBlank && vm.step >= 0 && o.OnFirstSample != nil {
+		o.OnFirstSample(step)
 	}
 	return exists
 }

@@ -97,7 +97,7 @@ func (w *Workload) ServeMessages(listener net.Listener) {
 }
 
 // checkProducts requires that data precedes its marker and its message, that neither ever changes, and that
-// every odd phase is announced. A resume may undo a product that only the output of the canceled job had.
+// every odd phase is announced. A resume may undo a product that only the output of a canceled batch job had.
 func (c *checker) checkProducts(job *jobHistory) {
 	digests, isAnnounced, mayBeUndone := map[int]string{}, map[int]bool{}, map[int]bool{}
 	for _, record := range job.products {
@@ -114,7 +114,7 @@ func (c *checker) checkProducts(job *jobHistory) {
 		}
 		if _, isKnown := digests[product.Phase]; !isKnown {
 			digests[product.Phase] = product.Announced
-			mayBeUndone[product.Phase] = slices.ContainsFunc(c.faults, func(fault Record) bool {
+			mayBeUndone[product.Phase] = job.shape.isBatch() && slices.ContainsFunc(c.faults, func(fault Record) bool {
 				return fault.Fault.CanceledJob == job.number && fault.Time <= record.Time && record.Time <= fault.Fault.EndTime
 			})
 		}

@@ -34,7 +34,7 @@ func (c *cluster) runScenario(inject func(*injection)) (*Report, *Exit) {
 	// The checker reports a job that has not ended.
 	pollUntil(waitTimeout, func() bool {
 		c.startStoppedNodes()
-		return len(exits) > 0
+		return len(exits) > 0 || c.hasHungJob
 	})
 	return c.checkHistory(), <-exits
 }
