@@ -118,6 +118,9 @@ func (t *Transfer) AddExpectedBytes(byteCount int64) {
 	}
 }
 
+// GetExpectedBytes returns the size of the transfer, as far as it is known.
+func (t *Transfer) GetExpectedBytes() int64 { return t.expectedBytes.Load() }
+
 // GetTransfer returns the transfer of ctx, or fallback if it has none.
 func GetTransfer(ctx context.Context, fallback *Transfer) *Transfer {
 	if t, exists := ctx.Value(transferKey{}).(*Transfer); exists {

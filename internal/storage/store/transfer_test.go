@@ -60,6 +60,24 @@ func TestOnlyUrgentReadsExceedTheCap(t *testing.T) {
 	checkContents(t, startHost(t).open(t, v.GetReference(), stalled.address), v.model)
 }
 
+// The rate for a deadline follows from the expected bytes. The replica demands them in batches, so a sender
+// that learned only of each batch would be late.
+func TestReplicationExpectsAllThatTheReplicaLacksBeforeItSends(t *testing.T) {
+	const length = 64 * mebibyte
+	v := startHost(t).addPacer(t, 1).writeDense(t, length)
+	replica := startHost(t)
+	ctx, cancel := context.WithTimeout(pacing.WithClass(t.Context(), pacing.Save), time.Minute)
+	var replication sync.WaitGroup
+	defer replication.Wait()
+	defer cancel()
+	replication.Go(func() { _, _ = v.Replicate(ctx, replica.address, Generation{1, 1}) })
+	for transfer := pacing.GetTransfer(ctx, nil); transfer.GetExpectedBytes() < length; time.Sleep(time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatalf("the transfer has %d expected bytes, expected at least %d", transfer.GetExpectedBytes(), length)
+		}
+	}
+}
+
 func TestSlowRepairDoesNotStartOver(t *testing.T) {
 	t.Parallel()
 	const length = 6 * mebibyte
