@@ -23,23 +23,33 @@ func (f *fixture) waitForCommodityShare(hostName, description string, matches fu
 	}))
 }
 
-// requireIdleCPUTime skips the test if other work on the machine leaves a process with idle priority, as
-// a batch job has, too little time on one of cpus to slow a rank. It measures a process of its own.
-func requireIdleCPUTime(t *testing.T, cpus []int) {
+// measureIdleShare returns the share of cpu that a process with idle priority gets, as a batch job has.
+func measureIdleShare(t *testing.T, cpu int) float64 {
 	t.Helper()
-	const minCPUShare, observationTime = 0.6, time.Second
-	for _, cpu := range cpus {
-		probe := exec.Command("taskset", "--cpu-list", strconv.Itoa(cpu), "chrt", "--idle", "0", "sh", "-c", "while :; do :; done")
-		tc.MustSucceed(t, probe.Start())
-		time.Sleep(observationTime)
-		tc.MustSucceed(t, probe.Process.Kill())
-		if err := probe.Wait(); probe.ProcessState.Exited() {
-			t.Fatalf("%v ended by itself: %v", probe, err)
-		}
-		if share := (probe.ProcessState.UserTime() + probe.ProcessState.SystemTime()).Seconds() / observationTime.Seconds(); share < minCPUShare {
-			t.Skipf("a process with idle priority gets %.2f of CPU %d, expected at least %v", share, cpu, minCPUShare)
+	const observationTime = time.Second
+	probe := exec.Command("taskset", "--cpu-list", strconv.Itoa(cpu), "chrt", "--idle", "0", "sh", "-c", "while :; do :; done")
+	tc.MustSucceed(t, probe.Start())
+	time.Sleep(observationTime)
+	tc.MustSucceed(t, probe.Process.Kill())
+	if err := probe.Wait(); probe.ProcessState.Exited() {
+		t.Fatalf("%v ended by itself: %v", probe, err)
+	}
+	return (probe.ProcessState.UserTime() + probe.ProcessState.SystemTime()).Seconds() / observationTime.Seconds()
+}
+
+// waitForIdleCPUs returns CPUs whose first two leave a batch job enough time to slow a rank. It skips the test if
+// other work on the machine does not end.
+func waitForIdleCPUs(t *testing.T) []int {
+	t.Helper()
+	const minCPUShare, timeout = 0.6, 2 * time.Minute
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		cpus := tc.Must(tc.SelectNoiseLayout())(t).Options.CPUs
+		if !slices.ContainsFunc(cpus[:min(len(cpus), 2)], func(cpu int) bool { return measureIdleShare(t, cpu) < minCPUShare }) {
+			return cpus
 		}
 	}
+	t.Skipf("for %v, a process with idle priority got less than %v of one of the most idle CPUs", timeout, minCPUShare)
+	return nil
 }
 
 // getBatchCPUTime counts the job's reports.
@@ -53,8 +63,7 @@ func TestBatchJobThatSlowsARankIsThrottledAndGetsItsCapacityBack(t *testing.T) {
 	directory := t.TempDir()
 	lockPath := filepath.Join(directory, "lock")
 	tc.MustSucceed(t, os.WriteFile(lockPath, nil, 0o644))
-	idleCPUs := tc.Must(tc.SelectNoiseLayout())(t).Options.CPUs
-	requireIdleCPUTime(t, idleCPUs[:min(len(idleCPUs), 2)])
+	idleCPUs := waitForIdleCPUs(t)
 	f := newFixture(t, tc.Options{CPUs: idleCPUs, HostCount: 2, HostCPUCount: 1, ReservedCPUCount: 1})
 	job := f.start(jobName, workload{rankCount: 1, command: []string{program, "rank", lockPath}}, "--mount", directory)
 	f.check(job.WaitForStdout(f.ctx, "step 100 "))
