@@ -44,10 +44,33 @@ func expectOutput(t *testing.T, actual, expected string) {
 	}
 }
 
-// computeRunTime returns how long a job runs after an interruption. It usually ends within 40 rounds. On a busy machine
-// it may get no CPU in so short a time, so the time grows from round 100 on.
-func computeRunTime(round int, unit time.Duration) time.Duration {
-	return time.Duration(round%20)*unit + time.Duration(max(0, round-100))*100*time.Millisecond
+// maxInterruptionCount fails a job that makes no progress. It usually ends within 40 interruptions.
+const maxInterruptionCount = 500
+
+// readCPUTime returns the CPU time of a process's main thread, and whether that thread wants a CPU.
+func readCPUTime(pid int) (cpuTime time.Duration, isRunnable bool) {
+	schedstat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/schedstat", pid))
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, err := fmt.Sscan(string(schedstat), &cpuTime)
+	return cpuTime, err == nil && strings.Contains(string(status), "\nState:\tR")
+}
+
+// runAfterInterruption lets the job run for up to 19 units. Each rank gets that much CPU time unless it
+// sleeps or exits, so a busy machine does not starve the job.
+func (j *mpiJob) runAfterInterruption(round int, unit time.Duration) {
+	if round >= maxInterruptionCount {
+		j.t.Fatalf("the job has not ended after %d interruptions", round)
+	}
+	duration, startTimes := time.Duration(round%20)*unit, map[int]time.Duration{}
+	for _, r := range j.ranks {
+		startTimes[r.vm.GetPID()], _ = readCPUTime(r.vm.GetPID())
+	}
+	time.Sleep(duration)
+	for pid, startTime := range startTimes {
+		for cpuTime, isRunnable := readCPUTime(pid); isRunnable && cpuTime < startTime+duration; cpuTime, isRunnable = readCPUTime(pid) {
+			time.Sleep(time.Millisecond)
+		}
+	}
 }
 
 func TestMPI(t *testing.T) {
@@ -89,7 +112,7 @@ func TestMPI(t *testing.T) {
 				job := start(t, arguments...)
 				for round := 0; job.capture(Scope{}) != nil; round++ {
 					job.reconnectStreams()
-					time.Sleep(computeRunTime(round, time.Millisecond))
+					job.runAfterInterruption(round, time.Millisecond)
 				}
 				t.Logf("%d reconnections", job.operation)
 				expectOutput(t, job.wait(), expected)
@@ -97,7 +120,7 @@ func TestMPI(t *testing.T) {
 			t.Run("moved_from_start_to_exit", func(t *testing.T) {
 				job := start(t, arguments...)
 				for round := 0; job.tryMigrate(round%4, 1-job.hostIndexes[round%4]); round++ {
-					time.Sleep(computeRunTime(round, 2*time.Millisecond))
+					job.runAfterInterruption(round, 2*time.Millisecond)
 				}
 				t.Logf("%d moves", job.operation)
 				expectOutput(t, job.wait(), expected)
