@@ -8,4 +8,4 @@ Fix: [one definition of an ended job](ended-jobs.md).
 
 Test: `test/regression/workflows/afterok-precedes-files-of-gang-run`, and `TestOrderOnlyDependencyWaitsForAClientThatWritesTheOutput`.
 
-Cost: if the client was killed, the job is `COMPLETING` and its dependents wait, with that reason, until `gang wait` or `gang remove`.
+Cost: if the client was killed, the job is `COMPLETING` and its dependents wait, with that reason, until `gang wait`.

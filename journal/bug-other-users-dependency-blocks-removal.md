@@ -4,7 +4,7 @@ Found by an independent test of the operator's tools (model-labelled). The job d
 
 Cause: every waiting dependent kept the record, also one that needs no output.
 
-Fix: a removal first deletes the order-only dependencies that the job has met. One that it has not met fails, as before.
+Fix: a removal first deletes the order-only dependencies of other users' jobs that the job has met. One that it has not met fails, as before.
 
 Test: `test/regression/administration/other-users-dependency-blocks-removal`, and `TestOrderOnlyDependentNeitherKeepsNorNeedsTheRecord`.
 

@@ -174,12 +174,12 @@ func (s *jobSet) canChainContinue(j *job, results map[*job]bool) bool {
 	return results[j]
 }
 
-// findDependent returns a job that still needs the output of j, or nil.
+// findDependent returns a job that still needs the output of j, or one of its owner that needs its result. It may return nil.
 func (s *jobSet) findDependent(j *job) *job {
 	for _, other := range s.jobs {
 		if other.GetAwaitsDependencies() && (!other.GetState().IsFinal() || j.GetState() == stateSucceeded && s.canChainContinue(other, map[*job]bool{})) &&
 			slices.ContainsFunc(other.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
-				return dependency.GetJob() == j.GetId() && (!dependency.GetIsOrderOnly() || other.GetSpec().GetSlurm().GetPreviousRunId() == j.GetId())
+				return dependency.GetJob() == j.GetId() && (!dependency.GetIsOrderOnly() || other.GetOwner().GetName() == j.GetOwner().GetName())
 			}) {
 			return other
 		}
@@ -187,12 +187,18 @@ func (s *jobSet) findDependent(j *job) *job {
 	return nil
 }
 
-// dropMetDependencies precedes the removal of j. Jobs that only wait for its end need no record of it, so they cannot keep it.
-func (r *chainRunner) dropMetDependencies(j *job) {
-	isMet := func(dependency *gangpb.Dependency) bool {
-		return dependency.GetJob() == j.GetId() && dependency.GetIsOrderOnly() && (dependency.GetCondition() == conditionEnded || r.meetsCondition(j, dependency))
+// dropMetDependencies precedes the removal of jobs, which other users' jobs may wait for but cannot keep. It saves each of those once.
+func (r *chainRunner) dropMetDependencies(jobs ...*job) {
+	removed := map[string]*job{}
+	for _, j := range jobs {
+		removed[j.GetId()] = j
 	}
 	for _, other := range r.jobs {
+		isMet := func(dependency *gangpb.Dependency) bool {
+			j := removed[dependency.GetJob()]
+			return j != nil && j.GetOwner().GetName() != other.GetOwner().GetName() && dependency.GetIsOrderOnly() &&
+				(dependency.GetCondition() == conditionEnded || r.meetsCondition(j, dependency))
+		}
 		if other.GetAwaitsDependencies() && slices.ContainsFunc(other.GetSpec().GetAfter(), isMet) {
 			other.Spec.After = slices.DeleteFunc(other.Spec.After, isMet)
 			r.core.saveJob(other)

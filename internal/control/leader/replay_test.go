@@ -99,3 +99,25 @@ func TestCheckpointWithoutAHolderIsNotDisplaced(t *testing.T) {
 		t.Error("newer jobs have displaced a checkpoint whose holders may return")
 	}
 }
+
+func TestExpiryOfAnArraySavesEachDependentOnce(t *testing.T) {
+	const taskCount = 20
+	h, spec := newHarness(t, 3), newSpec(1)
+	var arrayNumber uint64
+	for index := range uint32(taskCount) {
+		response, err := h.core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: newTaskSpec(newSpec(1), &gangpb.ArrayTask{JobNumber: arrayNumber, Index: index})})
+		h.check(err)
+		h.check(h.core.CancelJob(admin, response.GetJob().GetId()))
+		arrayNumber = response.GetJob().GetSpec().GetSlurm().GetArray().GetJobNumber()
+		spec.After = append(spec.After, &gangpb.Dependency{Job: response.GetJob().GetId(), Condition: gangpb.DependencyCondition_DEPENDENCY_CONDITION_ENDED, IsOrderOnly: true})
+	}
+	spec.Slurm = &gangpb.SlurmJob{IsHeld: true}
+	dependent := h.submitAs(dutyUser, spec)
+	h.now = h.now.Add(leader.FinishedJobRetention)
+	// Versions follow the clock, and rise by one for each further save at the same time.
+	h.advance(time.Hour + time.Minute)
+	record := h.stored.jobs[dependent.GetId()]
+	if saveCount := record.GetVersion() - uint64(record.GetSaveTime().AsTime().UnixNano()) + 1; len(record.GetJob().GetSpec().GetAfter()) > 0 || saveCount != 1 {
+		t.Errorf("the dependent was saved %d times and still has %d dependencies, expected 1 and 0", saveCount, len(record.GetJob().GetSpec().GetAfter()))
+	}
+}

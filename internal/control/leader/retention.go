@@ -83,12 +83,12 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 	if parent := c.findReplayingSubmitter(j); parent != nil {
 		return status.Errorf(codes.FailedPrecondition, "cannot remove job %s: %s would submit it again after a restart; wait for that job's next checkpoint, or remove it first", j.GetId(), parent.formatReference())
 	}
+	c.chains.dropMetDependencies(j)
 	c.removeJob(j)
 	return nil
 }
 
 func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
-	c.chains.dropMetDependencies(j)
 	c.delivery.requestCleanup(j)
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
 	delete(c.jobsByID, j.GetId())
@@ -167,6 +167,7 @@ func (c *Core) expireJobs(include func(*job) bool) {
 			newerCounts[j.GetOwner().GetName()]++
 		}
 	}
+	var expired []*job
 	groupEnd := 0
 	for index, j := range finished {
 		for groupEnd = max(groupEnd, index+1); groupEnd < len(finished) && findLast(finished[groupEnd]) == findLast(j); {
@@ -180,8 +181,14 @@ func (c *Core) expireJobs(include func(*job) bool) {
 		}
 		isOld := c.now.Sub(findLast(j).GetEndTime().AsTime()) > FinishedJobRetention && c.uptime-j.waitingSince > time.Hour
 		if (isOld || newerCount >= MaxFinishedJobs && !j.isIrreplaceable()) && c.findReplayingSubmitter(j) == nil && c.findDependent(j) == nil {
-			c.expireJob(j)
+			expired = append(expired, j)
 		}
+	}
+	if len(expired) > 0 {
+		c.chains.dropMetDependencies(expired...)
+	}
+	for _, j := range expired {
+		c.expireJob(j)
 	}
 }
 
