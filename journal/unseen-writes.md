@@ -61,3 +61,16 @@ It has no swap, KSM or NUMA balancing, and it models the device's write. Without
 
 The earlier test moved ranges to random addresses, where they never merge. Its large writes also hid stale bits, because the policy unprotects a chunk that seems mostly written. So the new one returns parts to their own
 addresses, and keeps each change below an eighth of a chunk.
+
+## Cost
+
+2566f39d against these fixes and those of [restored memory](bug-sparse-huge-page-advice-unrestorable.md), in ms. Alternating runs in package `vm` with images in memory, on four CPUs of a machine with a load average above 200.
+No difference exceeds the spread.
+
+| Rank | First live scan, with registration | Snapshot without changes | Load |
+|---|---|---|---|
+| 8 MiB | 9-12 against 8-12 | 1.7-1.9 against 1.5-1.8 | 6-14 against 6-7 |
+| 1 GiB | 67-81 against 65-90 | 3.8-4.6 against 4.2-4.6 | 399-456 against 358-475 |
+| 1 GiB with `MADV_HUGEPAGE` | 17-45 against 18-70 | 1.9-2.8 against 2.1-2.9 | 335-660 against 347-842 |
+
+The last load of a small rank's move took 2.0-2.2 against 2.1-2.4 ms.

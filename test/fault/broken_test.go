@@ -123,6 +123,10 @@ var defects = []defect{
 
 	{"huge page moved in part", []mutation.Substitution{
 		{File: "internal/runtime/vm/restore_huge_pages.go", Old: "source+offset, part.Length,", New: "source+offset, part.Length/2,"},
+		// A move that fails, or that the kernel or its huge page mode rules out, would otherwise be loaded again correctly.
+		{File: "internal/runtime/vm/restore_huge_pages.go", Old: "move.GetError() != nil", New: "move == nil"},
+		{File: "internal/runtime/vm/restore_huge_pages.go", Old: "handshake.GetError() != nil || advice.GetError() != nil", New: "handshake == advice"},
+		{File: "internal/runtime/vm/memory/huge_page_area.go", Old: "len(full) == 0 || !probeScanFeatures().hasScan || !canUseHugePages()", New: "len(full) == 0"},
 	}, restartAfterMoreSteps, PromiseOutput, nil},
 
 	{"one slot too many", []mutation.Substitution{
