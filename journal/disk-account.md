@@ -22,7 +22,8 @@ Charges derive from the records, plans and repairs, so a new leader has them at 
 | Measured sizes, with a guess until the first measurement | Chosen |
 
 The guesses are 1.5 times the memory limit before the first cut, and changes of half an image before the second. With whole images as the guess, a disk of 3.2 images would have no room after each job's first cut.
-The limit is scaled down to a quarter of the slot's share of *free space plus saved images*. With all stored bytes as the base, the inputs of queued jobs could keep each other waiting forever.
+On a smaller disk than the documented one, the limit is scaled down to a quarter of the slot's share of the free space plus the running jobs' images. With all stored bytes as the base, the inputs of queued jobs could keep each other waiting forever.
+A guess that only a running job can correct must not stop it from running. The first version broke that rule [twice](bug-recovery-waits-for-estimated-changes.md).
 
 Placement, moves and repairs refuse a disk without room. A cut's plan never does, because a wrong estimate would hold a job forever, whereas the store refuses what really does not fit.
 A job that restarts keeps its claim on its previous hosts, even where estimates overcommit them, or two jobs would wait for each other.
@@ -41,7 +42,7 @@ Its images now have sizes, and its disks capacities. At 2566f39d, 51 and 113 of 
 | A recovering job got third copies for another rack, in the room that its rank needed | They wait for 10 s, and need room beside the free slots |
 | Copies filled the disk of the spare host | They prefer hosts on which the free slots keep their room |
 | For a second after a commit, the report lacked the new images, and their room looked free | The record counts, not the lesser of both |
-| A rank moved to a holder without room for its changes | A holder's room must not be negative |
+| A rank moved to a holder without room for its changes | A move needs that room, less what the holder is charged for |
 
 ## The documented size
 

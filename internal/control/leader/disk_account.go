@@ -3,6 +3,7 @@ package leader
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/scheduler"
@@ -11,6 +12,9 @@ import (
 // Each host has one account of disk bytes. Its room is the reported free space, less each job's charge beyond the bytes
 // that the same report shows for that job. A kept checkpoint thus counts with its measured size, a save in progress
 // does not change the room, and a lost or late report only delays a decision. See journal/disk-account.md.
+
+// diskReleaseTimeout is how long a job that has found a disk full waits for hosts to free its obsolete images, before it counts on them.
+const diskReleaseTimeout = 20 * time.Second
 
 // diskCharge is what one job needs on one disk at its peak.
 type diskCharge struct {
@@ -50,9 +54,9 @@ func (e diskEntry) getReusableBytes() int64 {
 // diskAccount is the account of one host.
 type diskAccount struct {
 	// entries is by job ID. The other fields are their sums.
-	entries                                        map[string]diskEntry
-	pendingBytes, activeStoredBytes, keptRankBytes int64
-	replicaCount                                   int
+	entries                                                           map[string]diskEntry
+	pendingBytes, activeStoredBytes, keptRankBytes, inactiveRankBytes int64
+	replicaCount                                                      int
 }
 
 func (a *diskAccount) addEntry(entry diskEntry, sign int64) {
@@ -61,6 +65,8 @@ func (a *diskAccount) addEntry(entry diskEntry, sign int64) {
 	a.replicaCount += int(sign) * entry.replicaCount
 	if entry.isActive {
 		a.activeStoredBytes += sign * entry.storedBytes
+	} else {
+		a.inactiveRankBytes += sign * entry.keptRankBytes
 	}
 }
 
@@ -104,6 +110,7 @@ func (h *host) getDisk() scheduler.Disk {
 		RoomBytes:       freeBytes - h.disk.pendingBytes,
 		IdleRoomBytes:   freeBytes + h.disk.activeStoredBytes,
 		ImageSpaceBytes: freeBytes + h.disk.keptRankBytes,
+		KeptImageBytes:  h.disk.inactiveRankBytes,
 		ReserveBytes:    clampBytes(h.load.GetDiskReserveBytes()),
 	}
 }
@@ -152,9 +159,15 @@ func (c *Core) buildDiskNeed(j *job) scheduler.DiskNeed {
 	if !need.IsUnmeasured {
 		need.Images = j.listImageSizes()
 	}
-	// A job that has found a disk full waits until its host has really freed the space.
-	if j.GetIncarnation() == 0 || !j.isPlaced() && j.GetCause().GetKind() == gangpb.CauseDiskFull {
+	hasFoundDiskFull := j.GetState() == stateRecovering && !j.isPlaced() && j.GetCause().GetKind() == gangpb.CauseDiskFull
+	if j.GetIncarnation() == 0 || hasFoundDiskFull && !c.hasReached(j.waitingSince+diskReleaseTimeout) {
 		return need
+	}
+	if !hasFoundDiskFull {
+		need.GuessedShare, need.KeepsPreviousHosts = 1, j.takesCuts()
+		if expectedBytes := j.record.GetChangeBytes(); expectedBytes > 0 {
+			need.GuessedShare -= float64(j.getMeasuredChangeBytes()) / float64(expectedBytes)
+		}
 	}
 	need.GetCredit = func(name string) int64 {
 		account := &c.hostsByName[name].disk

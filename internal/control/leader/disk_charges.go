@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -108,6 +109,11 @@ func (j *job) measureChanges(next *gangpb.Checkpoint) {
 	j.record.ChangeBytes = proto.Uint64(min(max(next.GetStoredBytes(), expectedBytes/2), nextBytes))
 }
 
+// getMeasuredChangeBytes returns the part of the expected changes that the job's last cut has shown.
+func (j *job) getMeasuredChangeBytes() uint64 {
+	return min(j.record.GetChangeBytes(), j.GetCheckpoint().GetStoredBytes())
+}
+
 // recordFullDisk precedes a restart for the full disk of the named host. The job's changes are then taken to
 // exceed the space that it had there, up to whole images, so it does not return to as little.
 func (c *Core) recordFullDisk(j *job, name string) {
@@ -122,9 +128,9 @@ func (c *Core) recordFullDisk(j *job, name string) {
 		// The aborted cuts had that space. A restore may have begun before the release of an earlier checkpoint.
 		spaceBytes += max(entry.storedBytes-entry.keptBytes, 0)
 	}
-	var hostBytes, missingBytes, totalBytes, changeBytes int64
+	var hostBytes, missingBytes, totalBytes int64
 	for index, size := range j.listImageSizes() {
-		totalBytes, changeBytes = totalBytes+size.Bytes, changeBytes+size.ChangeBytes
+		totalBytes += size.Bytes
 		if j.GetRanks()[index].GetHost() != name {
 			continue
 		}
@@ -135,7 +141,7 @@ func (c *Core) recordFullDisk(j *job, name string) {
 	}
 	if hostBytes > 0 {
 		ratio := min((excessFactor*float64(spaceBytes)-float64(missingBytes))/float64(hostBytes), 1)
-		j.record.ChangeBytes = proto.Uint64(uint64(max(changeBytes, int64(ratio*float64(totalBytes)))))
+		j.record.ChangeBytes = proto.Uint64(max(j.getMeasuredChangeBytes(), uint64(max(ratio, 0)*float64(totalBytes))))
 	}
 }
 
@@ -220,34 +226,58 @@ func (c *Core) chargeCuts(set *chargeSet, j *job, repairHosts map[imageName]stri
 		rankHosts[index] = cmp.Or(j.getPlannedHost(imageName(index)), name)
 	}
 	sizes := c.estimateImageSizes(j, rankHosts)
-	getMissingBytes := func(index int, name string) int64 {
-		image := findImage(j.GetCheckpoint(), imageName(index))
-		if isHolder(image, name) || repairHosts[imageName(index)] == name {
-			return sizes[index].GetPeakBytes() - clampBytes(image.GetSizeBytes())
-		}
-		return sizes[index].GetPeakBytes()
-	}
 	chargeReplica := func(name string, byteCount int64) {
 		charge := set.getCharge(name)
 		charge.replicaBytes, charge.replicaCount = charge.replicaBytes+byteCount, charge.replicaCount+1
 	}
-	var candidates []string
 	for index, rankHost := range rankHosts {
-		set.getCharge(rankHost).rankBytes += getMissingBytes(index, rankHost)
-		candidates = append(candidates[:0], j.getPlannedReplica(index), repairHosts[imageName(index)])
-		for _, holder := range findImage(j.GetCheckpoint(), imageName(index)).GetHolders() {
-			candidates = append(candidates, holder.GetHost())
-		}
-		if replica := c.findHostName(candidates, func(h *host) bool { return h.name != rankHost && !h.isAbsent() }); replica != "" {
-			chargeReplica(replica, getMissingBytes(index, replica))
+		repairHost := repairHosts[imageName(index)]
+		set.getCharge(rankHost).rankBytes += j.computeMissingBytes(index, sizes[index], rankHost, repairHost)
+		if replica := c.findChargedReplica(j, index, rankHost, repairHost); replica != "" {
+			chargeReplica(replica, j.computeMissingBytes(index, sizes[index], replica, repairHost))
 		}
 	}
 	chargeReplica(j.getPlannedReplica(len(rankHosts)), 0)
 	for position, destination := range j.GetMigration().ListDestinations() {
-		if index := int(j.GetMigration().GetRanks()[position]); destination != j.getPlannedReplica(index) {
-			set.getCharge(destination).rankBytes += getMissingBytes(index, destination)
+		index := int(j.GetMigration().GetRanks()[position])
+		if repairHost := repairHosts[imageName(index)]; destination != c.findChargedReplica(j, index, rankHosts[index], repairHost) {
+			set.getCharge(destination).rankBytes += j.computeMissingBytes(index, sizes[index], destination, repairHost)
 		}
 	}
+}
+
+// computeMissingBytes returns what cuts add to the named host for the VM with this index. repairHost is receiving its image.
+func (j *job) computeMissingBytes(index int, size scheduler.ImageSize, name, repairHost string) int64 {
+	if image := findImage(j.GetCheckpoint(), imageName(index)); isHolder(image, name) || name == repairHost {
+		return size.GetPeakBytes() - clampBytes(image.GetSizeBytes())
+	}
+	return size.GetPeakBytes()
+}
+
+// findChargedReplica returns the likely host of the next second copy of the VM with this index, or "".
+func (c *Core) findChargedReplica(j *job, index int, rankHost, repairHost string) string {
+	candidates := append(make([]string, 0, 2+maxHolderCount), j.getPlannedReplica(index), repairHost)
+	for _, holder := range findImage(j.GetCheckpoint(), imageName(index)).GetHolders() {
+		candidates = append(candidates, holder.GetHost())
+	}
+	return c.findHostName(candidates, func(h *host) bool { return h.name != rankHost && !h.isAbsent() })
+}
+
+// listMovedDiskCharges returns the charges that a move of ranks may replace: those of their second copies, which
+// leave a host to which the rank moves, and those of the job's present migration.
+func (c *Core) listMovedDiskCharges(j *job, ranks []uint32) scheduler.DiskCharges {
+	sizes, bytesByHost := j.listImageSizes(), map[string]int64{}
+	findReplica := func(rank uint32) string { return c.findChargedReplica(j, int(rank), j.GetRanks()[rank].GetHost(), "") }
+	for _, rank := range ranks {
+		replica := findReplica(rank)
+		bytesByHost[replica] += j.computeMissingBytes(int(rank), sizes[rank], replica, "")
+	}
+	for position, destination := range j.GetMigration().ListDestinations() {
+		if rank := j.GetMigration().GetRanks()[position]; destination != findReplica(rank) {
+			bytesByHost[destination] += j.computeMissingBytes(int(rank), sizes[rank], destination, "")
+		}
+	}
+	return scheduler.DiskCharges(maps.All(bytesByHost))
 }
 
 // getPlannedReplica returns the entry of j.replicas with this index, or "".

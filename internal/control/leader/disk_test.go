@@ -374,3 +374,41 @@ func BenchmarkDiskAccount(b *testing.B) {
 	}
 	measure("ten-seconds-without-a-rack", func() { advance(10) })
 }
+
+func TestGuessedChangesKeepNoJobFromContinuing(t *testing.T) {
+	for _, continuation := range []gangpb.Continuation{gangpb.Continuation_CONTINUATION_RESTART, gangpb.Continuation_CONTINUATION_SUSPEND} {
+		h := newDiskHarness(t, 2)
+		h.diskBytes["host-0"] = imageBytes * 9 / 4
+		h.setDiskBytes("host-1", imageBytes*9/4)
+		job := h.submit(newLargeSpec(2))
+		h.check(h.reportStarted(job))
+		if job = h.commitImages(job, imageBytes, continuation); continuation == gangpb.Continuation_CONTINUATION_SUSPEND {
+			h.check(h.core.ResumeJob(admin, job.GetId()))
+			h.reportDisks()
+		}
+		if job = h.getJob(job.GetId()); job.GetIncarnation() != 2 {
+			t.Errorf("the job has incarnation %d after %v (%s), expected 2", job.GetIncarnation(), continuation, job.GetReason())
+		}
+	}
+}
+
+func TestKeptCheckpointBlocksNoJobOnSmallIdleDisks(t *testing.T) {
+	h := newDiskHarness(t, 2)
+	h.commitImages(h.runLargeJob(2, 0), 0, gangpb.Continuation_CONTINUATION_SUSPEND)
+	h.diskBytes["host-0"] = 3 * imageBytes
+	h.setDiskBytes("host-1", 3*imageBytes)
+	h.expectJob(h.submit(newLargeSpec(2)), "starting", 1, "")
+}
+
+func TestRankMovesToAHolderOnlyWithRoomForItsChanges(t *testing.T) {
+	h := newDiskHarness(t, 2)
+	job := h.runLargeJob(1, imageBytes/2)
+	replica := job.GetCheckpoint().GetRanks()[0].GetHolders()[1].GetHost()
+	for index, diskBytes := range []uint64{imageBytes*3/2 - 1, imageBytes * 3 / 2} {
+		h.setDiskBytes(replica, diskBytes)
+		request := &gangpb.ReserveMigrationRequest{Job: getFence(job), Migration: &gangpb.Migration{Operation: 100, Ranks: []uint32{0}}}
+		if _, err := h.core.ReserveMigration(job.GetCoordinator(), request); (err == nil) != (index == 1) {
+			t.Errorf("the move to a disk of %d bytes returned %v, expected success only for the larger", diskBytes, err)
+		}
+	}
+}

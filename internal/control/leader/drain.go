@@ -171,6 +171,8 @@ func (c *Core) planHandover(j *job) (*gangpb.CheckpointRequest, error) {
 	cluster.Release(listRankHosts(j.Job), j.getDemand())
 	request := c.buildRequest(j)
 	request.PreviousHosts, request.CPUClass, request.KeepSpare = listRankHosts(j.Job), proto.String(j.record.GetCpuClass()), false
+	// The job's next cuts correct its estimates, so the drain can wait for them.
+	request.Disk.GuessedShare, request.Disk.KeepsPreviousHosts = 0, false
 	_, err := cluster.Place(request)
 	return handover, err
 }

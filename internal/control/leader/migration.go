@@ -63,16 +63,11 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 		}
 		request.ExcludedHosts = append(request.ExcludedHosts, j.GetRanks()[rank].GetHost())
 		request.Holders = append(request.Holders, listHolderHosts(findImage(j.GetCheckpoint(), imageName(rank)))...)
-		request.RankDiskBytes += sizes[rank].GetPeakBytes() / int64(len(ranks))
+		request.RankSize.Bytes += sizes[rank].Bytes / int64(len(ranks))
+		request.RankSize.ChangeBytes += sizes[rank].ChangeBytes / int64(len(ranks))
 	}
 	cluster := c.buildCluster((*host).isSchedulable)
-	cluster.ReleaseJob(j.GetMigration().ListDestinations(), request.Demand, func(yield func(string, int64) bool) {
-		for position, name := range j.GetMigration().ListDestinations() {
-			if !yield(name, min(sizes[j.GetMigration().GetRanks()[position]].GetPeakBytes(), c.hostsByName[name].disk.entries[j.GetId()].rankBytes)) {
-				return
-			}
-		}
-	})
+	cluster.ReleaseJob(j.GetMigration().ListDestinations(), request.Demand, c.listMovedDiskCharges(j, ranks))
 	if requested != "" {
 		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested, j.GetSpec().GetVMSize())
 	}
@@ -91,7 +86,7 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 	} else if h != nil {
 		return nil, fmt.Errorf("host %s has room, but %s, expected at most %.2f", h.Name, h.DescribeNoise(), request.MaxNoise)
 	}
-	unlimited.RankDiskBytes = 0
+	unlimited.RankSize = scheduler.ImageSize{}
 	if h := cluster.SelectDestination(unlimited); h != nil {
 		return nil, newDiskSpaceError(h, request)
 	}
@@ -122,7 +117,7 @@ func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.Mi
 
 func newDiskSpaceError(destination *scheduler.Host, request scheduler.MigrationRequest) error {
 	return fmt.Errorf("host %s has free slots, but %s of disk space for images, expected %s", destination.Name,
-		humanize.IBytes(uint64(max(destination.Disk.RoomBytes, 0))), humanize.IBytes(uint64(request.RankDiskBytes)*uint64(request.RankCount)))
+		humanize.IBytes(uint64(max(destination.Disk.RoomBytes, 0))), humanize.IBytes(uint64(request.ComputeDiskBytes(destination))))
 }
 
 // FinishMigration implements gangpb.ControlServer.FinishMigration for the agent on host caller.

@@ -11,6 +11,8 @@ const (
 	minRoomBytes = 16 << 20
 	// imagesPerSlot is the number of images that a disk of the documented size holds for each rank of its host.
 	imagesPerSlot = 4
+	// minDocumentedShare of that size counts as all of it, because files and logs take a part.
+	minDocumentedShare = 0.875
 )
 
 // Disk is the balance of a host's account of disk bytes. Everything fits on the zero value.
@@ -20,8 +22,8 @@ type Disk struct {
 	RoomBytes int64
 	// IdleRoomBytes is the room once those jobs have succeeded.
 	IdleRoomBytes int64
-	// ImageSpaceBytes is the free space plus the saved images of ranks.
-	ImageSpaceBytes int64
+	// ImageSpaceBytes is the free space plus the saved images of ranks, and KeptImageBytes those of jobs that do not run.
+	ImageSpaceBytes, KeptImageBytes int64
 	// ReserveBytes of the room are for the files and logs of running jobs.
 	ReserveBytes int64
 }
@@ -41,11 +43,14 @@ func NewUnmeasuredSize(imageBytes int64) ImageSize {
 // GetPeakBytes returns the size just before a commit.
 func (s ImageSize) GetPeakBytes() int64 { return s.Bytes + s.ChangeBytes }
 
-// EstimateImageBytes returns the size of the image of a rank that has only a memory limit. A disk below the documented
-// size lowers it, so that it keeps a job waiting only for the images of other jobs.
+// EstimateImageBytes returns the size of the image of a rank that has only a memory limit. On a disk below the documented
+// size, the limit says little, and the estimate is so low that it keeps a job waiting only for jobs that run.
 func (d Disk) EstimateImageBytes(memoryBytes, hostMemoryBytes int64) int64 {
-	share := float64(d.ImageSpaceBytes) / imagesPerSlot / float64(max(hostMemoryBytes, 1))
-	return int64(float64(memoryBytes) * min(share, 1))
+	documentedBytes, spaceBytes := imagesPerSlot*float64(max(hostMemoryBytes, 1)), float64(d.ImageSpaceBytes)
+	if spaceBytes < minDocumentedShare*documentedBytes {
+		spaceBytes -= float64(d.KeptImageBytes)
+	}
+	return int64(float64(memoryBytes) * min(spaceBytes/documentedBytes, 1))
 }
 
 // estimateFreeSlotBytes returns what new ranks in all the host's free slots would need.
@@ -62,6 +67,10 @@ type DiskNeed struct {
 	IsUnmeasured bool
 	// Images is indexed by rank. Request.Holders says which hosts have the Bytes of each already.
 	Images []ImageSize
+	// GuessedShare is the part of each image's ChangeBytes that no cut has measured. A job that fits nowhere with it starts without.
+	GuessedShare float64
+	// KeepsPreviousHosts lets a rank that fits nowhere else return to a previous host that has its image, whatever the room.
+	KeepsPreviousHosts bool
 	// GetCredit, unless it is nil, returns the bytes beyond a host's room that are the job's own.
 	GetCredit func(host string) int64
 }
@@ -87,10 +96,20 @@ func (r *Request) computeRankBytes(rank int, host *Host) int64 {
 		return NewUnmeasuredSize(host.Disk.EstimateImageBytes(r.Demand.MemoryBytes, host.Capacity.MemoryBytes)).GetPeakBytes()
 	case len(r.Disk.Images) == 0:
 		return 0
-	case r.isHolder(rank, host.Name):
-		return r.Disk.Images[rank].ChangeBytes
+	case !r.isHolder(rank, host.Name):
+		return r.getImageSize(rank).GetPeakBytes()
+	case r.isLastResort && r.Disk.KeepsPreviousHosts && rank < len(r.PreviousHosts) && r.PreviousHosts[rank] == host.Name:
+		return 0
 	}
-	return r.Disk.Images[rank].GetPeakBytes()
+	return r.getImageSize(rank).ChangeBytes
+}
+
+func (r *Request) getImageSize(rank int) ImageSize {
+	size := r.Disk.Images[rank]
+	if r.isLastResort {
+		size.ChangeBytes -= int64(r.Disk.GuessedShare * float64(size.ChangeBytes))
+	}
+	return size
 }
 
 // diskSlots bounds the ranks of one request that each disk takes. What a rank needs depends on whether its host has its
@@ -107,8 +126,8 @@ func newDiskSlots(request *Request) *diskSlots {
 	slots := &diskSlots{request: request}
 	if len(request.Disk.Images) > 0 {
 		slots.heldCounts, slots.minImageBytes = map[string]int{}, math.MaxInt64
-		for _, image := range request.Disk.Images {
-			slots.minImageBytes = min(slots.minImageBytes, image.GetPeakBytes())
+		for rank := range request.Disk.Images {
+			slots.minImageBytes = min(slots.minImageBytes, request.getImageSize(rank).GetPeakBytes())
 		}
 		for _, holders := range request.Holders {
 			for _, name := range holders {
@@ -160,7 +179,7 @@ func (s *diskSlots) accept(cluster *Cluster, placement []string) bool {
 				fittingCounts[name]++
 			}
 			if !isHeld || !hasRoom {
-				maxDownloadBytes = max(maxDownloadBytes, s.request.Disk.Images[rank].GetPeakBytes())
+				maxDownloadBytes = max(maxDownloadBytes, s.request.getImageSize(rank).GetPeakBytes())
 			}
 			fits = fits && hasRoom
 		}

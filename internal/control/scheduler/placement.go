@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 )
@@ -31,6 +32,8 @@ type Request struct {
 	LeavesNoisyHosts bool
 	// blocked, if not nil, excludes the hosts that this other request could use.
 	blocked *Request
+	// isLastResort applies Disk.GuessedShare and Disk.KeepsPreviousHosts.
+	isLastResort bool
 }
 
 const minLeavingNoise = 0.25
@@ -105,6 +108,16 @@ func (c *class) omitSpareHosts(request Request) []candidate {
 // Place returns a host for each rank, or an error that says why there is no room. It reserves
 // nothing.
 func (c *Cluster) Place(request Request) ([]string, error) {
+	placement, err := c.tryPlacement(request)
+	if _, isForDisks := errors.AsType[diskShortage](err); isForDisks && (request.Disk.GuessedShare > 0 || request.Disk.KeepsPreviousHosts) {
+		// Only a cut of the running job can correct its estimates.
+		request.isLastResort = true
+		return c.tryPlacement(request)
+	}
+	return placement, err
+}
+
+func (c *Cluster) tryPlacement(request Request) ([]string, error) {
 	var best *class
 	var disks *diskSlots
 	for _, excluded := range listExclusions(request.AvoidHosts) {

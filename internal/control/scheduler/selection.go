@@ -16,20 +16,24 @@ type MigrationRequest struct {
 	MaxNoise float64
 	// Holders have copies of the ranks' images, so a move to them transfers less.
 	Holders []string
-	// RankDiskBytes is what a rank needs on the disk of a host that is not among Holders once for it.
-	RankDiskBytes int64
+	// RankSize is the mean of the ranks' images. A host has the Bytes of one for each time that it is among Holders.
+	RankSize ImageSize
 }
 
-// HasDiskRoom reports whether the disk of host takes the ranks.
-func (r *MigrationRequest) HasDiskRoom(host *Host) bool {
+// ComputeDiskBytes returns what the ranks add to the disk of host.
+func (r *MigrationRequest) ComputeDiskBytes(host *Host) int64 {
 	missingCount := r.RankCount
 	for _, name := range r.Holders {
 		if name == host.Name {
 			missingCount--
 		}
 	}
-	// The room of a holder is negative if the changes of its copies do not fit.
-	return !host.Disk.IsKnown || r.RankDiskBytes == 0 || int64(max(missingCount, 0))*r.RankDiskBytes <= host.Disk.RoomBytes
+	return int64(max(missingCount, 0))*r.RankSize.Bytes + int64(r.RankCount)*r.RankSize.ChangeBytes
+}
+
+// HasDiskRoom reports whether the disk of host takes the ranks.
+func (r *MigrationRequest) HasDiskRoom(host *Host) bool {
+	return !host.Disk.IsKnown || r.ComputeDiskBytes(host) <= max(host.Disk.RoomBytes, 0)
 }
 
 // SelectDestination returns the quietest host with room for all the ranks, or nil. Among equal ones it

@@ -11,7 +11,9 @@ import (
 // diskShortage is an error of Place for which the free slots alone may not be the reason.
 type diskShortage struct{ error }
 
-var errNoRoomForCopies = diskShortage{errors.New("too little disk space for the second copies of its images")}
+var errNoRoomForCopies = diskShortage{errors.New("too little disk space for the second copies of its images; " + unmeasuredAdvice)}
+
+const unmeasuredAdvice = "a lower --memory-per-rank needs less, and `gang remove` frees the checkpoint of an ended job"
 
 // explainShortage names what keeps the request from fitting in best, its most promising class.
 func (c *Cluster) explainShortage(request Request, disks *diskSlots, best *class) error {
@@ -57,6 +59,9 @@ func (c *Cluster) explainShortage(request Request, disks *diskSlots, best *class
 		if cause.count > 0 {
 			clauses = append(clauses, fmt.Sprintf(cause.format, english.Plural(cause.count, cause.noun, "")))
 		}
+	}
+	if diskHostCount > 0 && request.Disk.IsUnmeasured {
+		clauses = append(clauses, unmeasuredAdvice)
 	}
 	err := errors.New(strings.Join(clauses, "; "))
 	if diskHostCount > 0 {

@@ -150,14 +150,11 @@ func (s *Store) GetID() string {
 
 // GetUsage returns the bytes that blocks occupy, and the bytes that further ones may.
 func (s *Store) GetUsage() (usedBytes, freeBytes uint64) {
-	for _, l := range s.listLineages() {
-		usedBytes += l.measureDiskUse()
+	bytesByJob, freeBytes := s.MeasureJobs()
+	for _, byteCount := range bytesByJob {
+		usedBytes += byteCount
 	}
-	freeBytes, err := s.fs.GetFreeBytes(s.config.Directory)
-	if err != nil {
-		s.logger.Warn("cannot determine the store's free space", "error", err)
-	}
-	return usedBytes, freeBytes - min(freeBytes, s.headroomBytes)
+	return usedBytes, freeBytes
 }
 
 // checkSpace returns ErrDiskFull if byteCount more bytes of blocks would take the headroom.
