@@ -123,9 +123,12 @@ func (l *lineage) collect() {
 	l.sweepMu.Lock()
 	defer l.sweepMu.Unlock()
 	liveBytes, hasGarbage := l.takeGarbageEstimate()
-	if !hasGarbage || (!l.store.wasDiskFullRecently() && !l.store.isSpaceScarce.Load() && l.measureDiskUse() < liveBytes+liveBytes/2) {
+	l.isSweepPending = l.isSweepPending || hasGarbage
+	needsSpace := l.store.wasDiskFullRecently() || l.store.isSpaceScarce.Load()
+	if !l.isSweepPending || !needsSpace && (!hasGarbage || l.measureDiskUse() < liveBytes+liveBytes/2) {
 		return
 	}
+	l.isSweepPending = false
 	sweep := newSweep(l)
 	err := sweep.run()
 	usedBytes := l.measureDiskUse()

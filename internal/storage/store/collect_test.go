@@ -32,3 +32,15 @@ func TestScarceSpaceCollectsAnAbandonedImage(t *testing.T) {
 		}
 	}
 }
+
+func TestToleratedGarbageIsCollectedOnceSpaceIsScarce(t *testing.T) {
+	host := startHost(t)
+	host.disk.SetCapacity(64 * mebibyte)
+	base := host.writeDense(t, 8*mebibyte)
+	host.sweep()
+	host.diskFullTime.Store(nil)
+	host.write(t, base, "", change{data: generateData(newRandom(2), 2*mebibyte)}).Close()
+	host.checkImageCount(t, 10)
+	host.disk.SetCapacity(15 * mebibyte)
+	host.checkImageCount(t, 8)
+}

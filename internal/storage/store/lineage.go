@@ -40,7 +40,9 @@ type lineage struct {
 	coder  batchCoder
 
 	sweepMu sync.Mutex // Serializes sweeps.
-	syncMu  sync.Mutex // Serializes syncs.
+	// isSweepPending is set while garbage waits for more, or for a lack of space. sweepMu guards it.
+	isSweepPending bool
+	syncMu         sync.Mutex // Serializes syncs.
 	// writeMu serializes writes, which would each occupy a thread to wait for the inode lock. It also keeps a
 	// buffered write from dirtying a large folio that a direct write must invalidate.
 	writeMu sync.Mutex
