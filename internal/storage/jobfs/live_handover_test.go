@@ -22,24 +22,27 @@ func (j *publishingJob) runOnHostAfterPublication(script string) {
 func TestPublishedPathBelongsToTheHost(t *testing.T) {
 	const input = "mkdir inbox run; echo old | tee flag run/input >inbox/ready; ln -s target inbox/next; mkdir $OUT; cp -a inbox run $OUT"
 	for name, test := range map[string]struct{ jobScript, hostScript, laterScript string }{
-		"edit of equal size":   {"echo days=10 >>settings", "sed -i s/10/30/ settings", "cat settings"},
-		"touched file":         {"touch flag", "rm flag", "test ! -e flag"},
-		"equal link":           {"ln -s a latest", "ln -sf a latest", "rm latest"},
-		"linked input":         {"ln flag copy", "rm flag", "ls"},
-		"new hard link":        {"echo raw >product", "ln product latest", "echo more >>product"},
-		"other directory":      {"mkdir outbox; echo raw >outbox/product", "rm -r outbox; mv run outbox", "rm -r outbox"},
-		"changed mode":         {"chmod 600 flag", "chmod 640 flag", "stat -c %a flag"},
-		"created directory":    {"mkdir -p outbox/deep; echo raw >outbox/deep/product", "rm -r outbox", "test ! -e outbox; mkdir outbox"},
-		"empty directory":      {"mkdir lock", "rmdir lock", "mkdir lock"},
-		"listed directory":     {"mkdir lock", "rmdir lock", "ls"},
-		"changed directory":    {"echo raw >run/product; rm run/input", "rm -r run", "ls; mkdir run"},
-		"replaced directory":   {"mkdir outbox", "rmdir outbox; echo file >outbox", "cat outbox"},
-		"removed after rename": {"echo raw >run/product", "mv run archive", "rm -r archive; ls"},
-		"renamed twice":        {"echo raw >run/product", "mv run archive", "mv archive final; ls"},
-		"changed after rename": {"echo raw >run/product", "mv run archive", "echo new >archive/product; ls"},
-		"redelivered files":    {"rm inbox/*", "cp -a $OUT/inbox .", "ls inbox; rm inbox/ready"},
-		"returned file":        {"mv flag inbox", "mv inbox/flag .", "echo more >>flag"},
-		"returned directory":   {"rm -r run", "cp -a $OUT/run .", "cat run/input"},
+		"edit of equal size":    {"echo days=10 >>settings", "sed -i s/10/30/ settings", "cat settings"},
+		"touched file":          {"touch flag", "rm flag", "test ! -e flag"},
+		"equal copy":            {"echo raw | tee first >second", "cp -p first new; mv new first; cp -p second new; mv new second", "rm first; echo new >second"},
+		"equal link":            {"ln -s a latest", "ln -sf a latest", "rm latest"},
+		"linked input":          {"ln flag copy", "rm flag", "ls"},
+		"new hard link":         {"echo raw >product", "ln product latest", "echo more >>product"},
+		"other directory":       {"mkdir outbox; echo raw >outbox/product", "rm -r outbox; mv run outbox", "rm -r outbox"},
+		"changed mode":          {"chmod 600 flag", "chmod 640 flag", "stat -c %a flag"},
+		"created directory":     {"mkdir -p outbox/deep; echo raw >outbox/deep/product", "rm -r outbox", "test ! -e outbox; mkdir outbox"},
+		"empty directory":       {"mkdir lock", "rmdir lock", "mkdir lock"},
+		"listed directory":      {"mkdir lock", "rmdir lock", "ls"},
+		"changed directory":     {"echo raw >run/product; rm run/input", "rm -r run", "ls; mkdir run"},
+		"replaced directory":    {"mkdir outbox", "rmdir outbox; echo file >outbox", "cat outbox"},
+		"removed after rename":  {"echo raw >run/product", "mv run archive", "rm -r archive; ls"},
+		"touched, then renamed": {"touch run/input", "rm run/input; mv run archive", "ls; ls archive"},
+		"moved below its name":  {"echo raw >run/product", "mv run old; mkdir run; mv old run", "ls -R run"},
+		"renamed twice":         {"echo raw >run/product", "mv run archive", "mv archive final; ls"},
+		"changed after rename":  {"echo raw >run/product", "mv run archive", "echo new >archive/product; ls"},
+		"redelivered files":     {"rm inbox/*", "cp -a $OUT/inbox .", "ls inbox; rm inbox/ready"},
+		"returned file":         {"mv flag inbox", "mv inbox/flag .", "echo more >>flag"},
+		"returned directory":    {"rm -r run", "cp -a $OUT/run .", "cat run/input"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			j, plain := startPublishingJob(t, nil, PublishedPaths{All: true}), TestMount{Config: fsclient.MountConfig{Path: t.TempDir()}}
@@ -53,6 +56,45 @@ func TestPublishedPathBelongsToTheHost(t *testing.T) {
 			ExpectTree(t, j.WorkingDirectory, describeTree(plain.Config.Path))
 		})
 	}
+}
+
+func TestRenameOfADirectoryBeforeARestartRepublishesNothing(t *testing.T) {
+	j := startPublishingJob(t, map[string]string{"run/input": ""}, PublishedPaths{All: true})
+	j.mounts[0].RunScript(t, "echo raw | tee run/edited run/taken")
+	j.runOnHostAfterPublication("echo user >run/edited; rm run/taken; mv run archive")
+	j.restartMounts()
+	ExpectEqual(t, "the job's view", j.mounts[0].RunScript(t, "ls; ls archive; cat archive/edited"), "archive edited input user")
+	j.expectPublished("")
+}
+
+func TestJobRemovesItsDirectoryAtAPathThatAnotherJobHadRemoved(t *testing.T) {
+	m := startSharedModel(t, 0, "mkdir run")
+	for index, script := range []string{"rmdir run", "mkdir run", "touch run/product", "rm -r run"} {
+		j := m.jobs[index%2]
+		j.mount.RunScript(t, script)
+		m.publish(j, false, false)
+	}
+	m.expectFiles(t.TempDir())
+}
+
+func TestOutputDoesNotRestoreALaterDirectoryAtARemovedPath(t *testing.T) {
+	j := startPublishingJob(t, map[string]string{"run/input": ""}, PublishedPaths{All: true})
+	j.mounts[0].RunScript(t, "rm -r run")
+	j.runOnHostAfterPublication("mkdir run")
+	j.mounts[0].RunScript(t, "touch run/product")
+	j.runOnHostAfterPublication("rm -r run")
+	j.publish(Publication{IsFinal: true})
+	ExpectTree(t, j.WorkingDirectory, map[string]string{})
+}
+
+func TestPublishedModeStaysOnAFileThatTheUserMovesBack(t *testing.T) {
+	j := startPublishingJob(t, map[string]string{"key": "old"}, PublishedPaths{All: true})
+	j.mounts[0].RunScript(t, "chmod 600 key")
+	j.runOnHostAfterPublication("mv key taken")
+	j.mounts[0].RunScript(t, "test ! -e key")
+	RunOnHost(j.WorkingDirectory, "mv taken key")
+	j.publish(Publication{IsFinal: true})
+	ExpectTree(t, j.WorkingDirectory, map[string]string{"key": `600 "old"`})
 }
 
 func TestDirectoryWithAnUnpublishedChangeOutlastsItsRemoval(t *testing.T) {

@@ -99,10 +99,11 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder, removed
 		if !p.Paths.contains(name) && (current.allPathsSequence == 0 || published < current.allPathsSequence) {
 			published = 0
 		}
-		state, isFirst := e.node.closeState, published == 0 || p.Sequence == 0
+		// A resume gives a sequence to each input that it restores, unless nothing counts as published.
+		state, isRestored := e.node.closeState, e.IsRestoredInput && e.sequence == 0 && published == 0
 		switch e.IsLog = slices.Contains(p.Paths.Logs, name) && dirformat.IsRegular(e.Mode); {
 		case p.IsFinal:
-			e.isNew = e.sequence == 0 && (!e.IsInputDirectory || e.IsRestoredInput) || max(e.sequence, state.changeSequence) > published || state.isOpen || p.Unwritten.contains(name, e.sequence)
+			e.isNew = e.sequence == 0 && !e.IsInputDirectory && !e.IsRestoredInput || isRestored || max(e.sequence, state.changeSequence) > published || state.isOpen || p.Unwritten.contains(name, e.sequence)
 			// Different publications write the hard links of a file as copies.
 			e.IsRelinked = !e.isNew && len(e.node.Links) > 1
 		case e.IsLog:
@@ -111,9 +112,9 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder, removed
 				e.PublishedSize = size
 			}
 		case e.node.Children != nil:
-			e.isNew = isPublished(name) && (max(e.sequence, state.changeSequence) > published || e.IsRestoredInput && isFirst)
+			e.isNew = isPublished(name) && (max(e.sequence, state.changeSequence) > published || isRestored)
 		default:
-			e.isNew = isPublished(name) && e.hasClosedVersion() && (e.sequence > published || e.IsRestoredInput && isFirst)
+			e.isNew = isPublished(name) && e.hasClosedVersion() && (e.sequence > published || isRestored)
 			e.isPending = isPublished(name) && !e.hasClosedVersion()
 		}
 	}

@@ -93,6 +93,8 @@ type Server struct {
 	isPrivatePath func(jobPath string) bool
 	// pendingAppends has, for the true paths of the files that publications append to and of their ancestors, the sequence of the newest saved append.
 	pendingAppends map[string]uint64
+	// inputID is jobfspb.InputManifest.Id, if the job has a live base.
+	inputID string
 	// isOwnInputID reports whether a transfer with that ID may be one of this job or of an ancestor, if the job has a live base.
 	isOwnInputID func(inputID string) bool
 	// uploadedBaseInputs has the entries of the manifest that are in directories with a base.

@@ -28,6 +28,8 @@ type baseQuery struct {
 	// publishedSequence, if not 0, makes the examination of name follow that publication. bypassesCache makes it ask the file server for every component.
 	publishedSequence uint64
 	bypassesCache     bool
+	// checksMark sets baseResult.lacksMark.
+	checksMark bool
 }
 
 type baseResult struct {
@@ -45,7 +47,10 @@ type baseResult struct {
 	entries map[string]*livebase.Status
 	// disprovedWhiteouts has, by name, the whiteouts that do not apply, because isArrivedDirectory holds.
 	disprovedWhiteouts map[string]*jobfspb.Whiteout
-	err                error
+	// lacksMark means that no transfer of the job has written the entry.
+	lacksMark bool
+	// err is the failure of the examination.
+	err error
 }
 
 // baseResults belongs to a call.
@@ -127,8 +132,10 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 		maps.DeleteFunc(whiteouts, func(name string, whiteout *jobfspb.Whiteout) bool {
 			return !s.isArrivedDirectory(path.Join(truePath, name), entries[name], whiteout)
 		})
+		lacksMark := query.checksMark && s.config.Base.LacksMark(s.ctx, path.Join(truePath, query.name), s.inputID)
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		result.lacksMark = lacksMark
 		if result.isDone, result.entries, result.disprovedWhiteouts, result.err = true, entries, whiteouts, err; err == nil {
 			result.status = statuses[0]
 		}

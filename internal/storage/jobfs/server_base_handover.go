@@ -41,11 +41,14 @@ func (s *Server) mayBeHandedOver(node *Inode) bool {
 		return false
 	}
 	entry := node.Links[0]
+	if entry.IsInput && node.Version > 0 {
+		return false // A transfer would undo the job's chmod on the next directory at its path.
+	}
 	if sequence := max(entry.findPathSequence(), node.closeState.changeSequence); sequence > 0 {
 		return s.isWrittenToBase(entry, sequence)
 	}
 	// The job has only changed entries. Without sequences, a directory that a resume must restore looks the same.
-	return entry.IsInput && node.Version == 0 && (node.Base.reference.Inode != 0 || node.Base.wasRemoved) && (s.publication.isTracking || len(s.tree.undoneChanges) == 0)
+	return entry.IsInput && (node.Base.reference.Inode != 0 || node.Base.wasRemoved) && (s.publication.isTracking || len(s.tree.undoneChanges) == 0)
 }
 
 // isHandedOver reports whether directory is part of the job's state, and the base has had every change at and below it.

@@ -2,6 +2,7 @@ package jobfs
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -45,6 +46,13 @@ func (n *Inode) isSameDirectory(status *livebase.Status) bool {
 	return status != nil && livebase.IsSameFile(n.Base.reference, status)
 }
 
+// recordSeenPublication notes that the publications up to sequence have written into directory n before any rename by the host.
+func (n *Inode) recordSeenPublication(sequence uint64) {
+	if sequence > n.live.GetSeenPublication() {
+		n.updateLiveState(func(live *jobfspb.LiveState) { live.SeenPublication = sequence })
+	}
+}
+
 // identifyDirectories examines directories into which a publication has written, so that the server recognizes them after a rename.
 func (s *Server) identifyDirectories(directories map[*Inode]*baseState) {
 	publication := s.publication.published
@@ -62,7 +70,7 @@ func (s *Server) identifyDirectories(directories map[*Inode]*baseState) {
 				base.reference, node.record = &jobfspb.BaseReference{Path: base.reference.Path, Inode: statuses[0].Inode, BirthTime: statuses[0].BirthTime}, nil
 			}
 			if node.isSameDirectory(statuses[0]) {
-				base.seenPublication = max(base.seenPublication, publication)
+				node.recordSeenPublication(publication)
 			}
 		}()
 	}
@@ -75,7 +83,7 @@ func (s *Server) followHostRename(c *call, node *Inode, result *baseResult) erro
 	}
 	base := node.Base
 	if node.isSameDirectory(result.status) {
-		base.seenPublication = max(base.seenPublication, result.publication)
+		node.recordSeenPublication(result.publication)
 		return nil
 	}
 	// The host may have renamed an ancestor.
@@ -83,7 +91,9 @@ func (s *Server) followHostRename(c *call, node *Inode, result *baseResult) erro
 		return err
 	}
 	parent, name, err := s.findRenamedDirectory(c, node)
-	if err != nil {
+	if errors.Is(err, ErrBaseChanged) && len(c.base.movingDirectories) == 0 {
+		return cmp.Or(s.dropHandedOverDirectory(c, node), err)
+	} else if err != nil {
 		return err
 	}
 	if parent == nil {
@@ -98,8 +108,12 @@ func (s *Server) followHostRename(c *call, node *Inode, result *baseResult) erro
 	if !node.canMoveTo(parent, name) || slices.Contains(parent.Children.Whiteouts[name].GetFingerprints(), ComputeVersionFingerprint(node.describeVersion())) {
 		return cmp.Or(s.dropHandedOverDirectory(c, node), newBothPathsError(node, path.Join(parent.Base.getPath(), name)))
 	}
+	// A publication after the rename would have created the old path again.
+	old, err := s.examineBase(c, baseQuery{node: node.getParent(), name: node.Links[0].Name, publishedSequence: s.publication.published, bypassesCache: true})
 	if c.base.pendingCount > 0 {
 		return errDeferred
+	} else if err == nil && old.entries[node.Links[0].Name] == nil {
+		node.recordSeenPublication(old.publication)
 	}
 	published := s.listPublishedEntriesIn(node)
 	changed := node.appendDirectories([]*Inode{node.getParent(), parent, &s.namespace})
@@ -162,8 +176,8 @@ func (s *Server) findRenamedDirectory(c *call, node *Inode) (parent *Inode, name
 func (s *Server) listPublishedEntriesIn(directory *Inode) (entries []*Link) {
 	for _, inner := range directory.appendDirectories(nil) {
 		for entry := range inner.Children.iterateAfter(0) {
-			if node := entry.Child; node.mayBeSuperseded() && node.sharing.recallCount == 0 && len(node.Links) == 1 && (!entry.IsInput || node.Version > 0) {
-				if sequence := s.findPublishedSequence(entry); sequence > 0 && sequence <= directory.Base.seenPublication {
+			if node := entry.Child; node.mayBeSuperseded() && node.sharing.recallCount == 0 && len(node.Links) == 1 {
+				if sequence := s.findPublishedSequence(entry); sequence > 0 && sequence <= directory.live.GetSeenPublication() {
 					entries = append(entries, entry)
 				}
 			}

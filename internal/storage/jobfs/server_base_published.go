@@ -141,7 +141,11 @@ func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
 		} else if err != nil {
 			return nil //nolint:nilerr // The job's copy stays valid if the base cannot be examined.
 		} else if status := result.entries[entry.Name]; !entry.isSupersededBy(status) {
-			return adoptPermissions(c, node, status)
+			if isCopy, err := s.isForeignCopy(c, entry, query, status); err != nil {
+				return err
+			} else if !isCopy {
+				return adoptPermissions(c, node, status)
+			}
 		}
 		if err := s.followHostRename(c, directory, result); err != nil {
 			return err
@@ -160,6 +164,26 @@ func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
 	}
 	s.supersedeEntry(entry)
 	return nil
+}
+
+// isForeignCopy reports whether status, which query has found and which equals the published entry, is that of someone else's copy.
+// The job's next transfer would neither replace nor remove that.
+func (s *Server) isForeignCopy(c *call, entry *Link, query baseQuery, status *livebase.Status) (bool, error) {
+	node := entry.Child
+	// A transfer marks no input, and cannot mark a file that is read-only or another user's.
+	if !dirformat.IsRegular(node.Mode) || entry.IsInput && (node.Version == 0 || len(node.Links) > 1) || !status.IsOwned || node.Mode&unix.S_IWUSR == 0 ||
+		node.sharing.markedChangeTime == status.ChangeTime {
+		return false, nil
+	}
+	query.checksMark = true
+	result, err := s.examineBase(c, query)
+	if err != nil {
+		return false, ignoreGuestError(err)
+	}
+	if !result.lacksMark {
+		node.sharing.markedChangeTime = status.ChangeTime
+	}
+	return result.lacksMark, nil
 }
 
 // adoptPermissions gives node, a published file, the permissions that someone else has set, so that the job's next version keeps them.
@@ -184,7 +208,7 @@ func (n *Inode) hasPermissionsOf(status *livebase.Status) bool {
 // supersedeEntry removes entry together with its input and its whiteout, so that no later output changes the path.
 func (s *Server) supersedeEntry(entry *Link) {
 	node := entry.Child
-	input := &jobfspb.Entry{Path: []byte(entry.getJobPath()), IsSuperseded: true, ModificationTime: node.modificationTime}
+	input := &jobfspb.Entry{Path: []byte(entry.getJobPath()), IsSuperseded: true, Mode: node.Mode, ModificationTime: node.modificationTime}
 	if node.hasOnlyAppends() {
 		input.Size = node.size - node.live.GetAppendOffset()
 	}

@@ -42,8 +42,8 @@ func (s *Server) openBase(ctx context.Context, image sparse.Reader, saved *jobfs
 	}
 	s.isPrivatePath, s.uploadedBaseInputs = findPrivatePaths(manifest.Entries), listEntriesInBases(manifest.Entries)
 	// The manifest has only hashes of the ancestors' IDs.
-	ownID, hasAncestors := manifest.Id, len(manifest.Ancestors) > 0
-	s.isOwnInputID = func(inputID string) bool { return inputID == ownID || hasAncestors }
+	hasAncestors := len(manifest.Ancestors) > 0
+	s.inputID, s.isOwnInputID = manifest.Id, func(inputID string) bool { return inputID == s.inputID || hasAncestors }
 	if top := s.tree.Inodes[dirformat.RootInode].Base; top != nil {
 		if err := s.config.Base.HoldDirectory(ctx, top.getPath()); err != nil {
 			return fmt.Errorf("open the working directory %s: %w", top.getPath(), err)

@@ -36,6 +36,8 @@ type sharingState struct {
 	// isSuperseded means that the file has lost its last name to someone else's version.
 	publishedSequence uint64
 	isSuperseded      bool
+	// markedChangeTime is the change time at which the published file last had the mark of the job.
+	markedChangeTime int64
 	// isLogFile is set by OpenLogFile.
 	isLogFile bool
 

@@ -39,8 +39,6 @@ type baseState struct {
 	changeTime int64
 	// file is set while a rank has the inode open, so that the host cannot take it away.
 	file *os.File
-	// seenPublication is publicationState.published at the start of the newest examination that found a directory at its path.
-	seenPublication uint64
 	// wasRemoved means that the server has seen a directory at its path, and then missed it.
 	wasRemoved bool
 	// waiters are executed again when the opening or copying that isBusy announces has ended.
@@ -72,7 +70,7 @@ func (n *Inode) encodeLiveState() *jobfspb.LiveState {
 	if n.Children == nil || len(n.Children.Whiteouts) == 0 {
 		return n.live
 	}
-	return &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes(), Whiteouts: sortWhiteouts(n.Children.Whiteouts)}
+	return &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes(), SeenPublication: n.live.GetSeenPublication(), Whiteouts: sortWhiteouts(n.Children.Whiteouts)}
 }
 
 func (t *Tree) decodeLiveState(node *Inode, record *jobfspb.Inode) {
@@ -85,7 +83,7 @@ func (t *Tree) decodeLiveState(node *Inode, record *jobfspb.Inode) {
 		for _, whiteout := range node.live.Whiteouts {
 			t.AddWhiteout(node, whiteout)
 		}
-		node.live = &jobfspb.LiveState{SavedTimes: node.live.SavedTimes}
+		node.live = &jobfspb.LiveState{SavedTimes: node.live.SavedTimes, SeenPublication: node.live.SeenPublication}
 	}
 	node.record = record
 }

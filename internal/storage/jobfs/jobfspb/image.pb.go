@@ -466,9 +466,11 @@ type LiveState struct {
 	// Set while a regular file has no name because the host has taken its last one.
 	LostName *LostName `protobuf:"bytes,130,opt,name=lost_name,json=lostName,proto3" json:"lost_name,omitempty"`
 	// The job path of lost_name, if the job's change of the file had to get another name.
-	DivertedPath  []byte `protobuf:"bytes,131,opt,name=diverted_path,json=divertedPath,proto3" json:"diverted_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DivertedPath []byte `protobuf:"bytes,131,opt,name=diverted_path,json=divertedPath,proto3" json:"diverted_path,omitempty"`
+	// Directories only: the published sequence at the start of the newest examination that found this one at its path.
+	SeenPublication uint64 `protobuf:"fixed64,132,opt,name=seen_publication,json=seenPublication,proto3" json:"seen_publication,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LiveState) Reset() {
@@ -597,6 +599,13 @@ func (x *LiveState) GetDivertedPath() []byte {
 		return x.DivertedPath
 	}
 	return nil
+}
+
+func (x *LiveState) GetSeenPublication() uint64 {
+	if x != nil {
+		return x.SeenPublication
+	}
+	return 0
 }
 
 // LostName describes a file of a live base that the host has renamed, replaced or removed.
@@ -1666,7 +1675,7 @@ type Entry struct {
 	// For an input that comes from a live base: LiveState.was_read.
 	WasRead bool `protobuf:"varint,88,opt,name=was_read,json=wasRead,proto3" json:"was_read,omitempty"`
 	// Only in Tree.base_inputs: someone else has changed the job's published file, so the path has no input any more. size is the number of bytes that the job had appended,
-	// and modification_time that of its version.
+	// and mode and modification_time are those of its version.
 	IsSuperseded bool `protobuf:"varint,110,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// With append_offset: the number of bytes that the job has appended to the superseded versions of the path.
 	TailStart uint64 `protobuf:"varint,111,opt,name=tail_start,json=tailStart,proto3" json:"tail_start,omitempty"`
@@ -2326,7 +2335,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x10R\x04last\x12\x13\n" +
-	"\x04gaps\x18\x82\x01 \x03(\x10R\x04gaps\"\xd3\x04\n" +
+	"\x04gaps\x18\x82\x01 \x03(\x10R\x04gaps\"\xff\x04\n" +
 	"\tLiveState\x122\n" +
 	"\twhiteouts\x18\x01 \x03(\v2\x14.gang.jobfs.WhiteoutR\twhiteouts\x126\n" +
 	"\vsaved_times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\n" +
@@ -2344,7 +2353,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\funseen_links\x182 \x01(\v2\x17.gang.jobfs.UnseenLinksR\vunseenLinks\x120\n" +
 	"\x14unreached_link_count\x183 \x01(\rR\x12unreachedLinkCount\x122\n" +
 	"\tlost_name\x18\x82\x01 \x01(\v2\x14.gang.jobfs.LostNameR\blostName\x12$\n" +
-	"\rdiverted_path\x18\x83\x01 \x01(\fR\fdivertedPathB\x10\n" +
+	"\rdiverted_path\x18\x83\x01 \x01(\fR\fdivertedPath\x12*\n" +
+	"\x10seen_publication\x18\x84\x01 \x01(\x06R\x0fseenPublicationB\x10\n" +
 	"\x0e_append_offset\"T\n" +
 	"\bLostName\x12\x19\n" +
 	"\bjob_path\x18\x01 \x01(\fR\ajobPath\x12-\n" +

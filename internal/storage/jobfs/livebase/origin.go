@@ -3,6 +3,7 @@ package livebase
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -29,24 +30,46 @@ func (r *Reader) ListDirectoryWriters(ctx context.Context, directory string) ([]
 		if status.Mode&(unix.S_ISVTX|0o777) == dirformat.UnmarkedDirectoryPermissions {
 			return nil, unix.EAGAIN
 		}
-		// The list is empty, without an error, on a file system that has no extended attributes.
-		if _, err := unix.Fgetxattr(descriptor, dirformat.OriginAttributePrefix, nil); !errors.Is(err, unix.ENODATA) {
-			return nil, errors.ErrUnsupported
+		return listMarks(descriptor)
+	}, nil)
+}
+
+// LacksMark reports whether the regular file at truePath could have a mark of a transfer with inputID, and has none.
+func (r *Reader) LacksMark(ctx context.Context, truePath, inputID string) bool {
+	file, err := r.Open(ctx, truePath)
+	if err != nil {
+		return false
+	}
+	marks, err := runAsOwner(ctx, r.threads, func() (marks []string, err error) {
+		defer file.Close()
+		err = useDescriptor(file.File, func(descriptor int) (err error) {
+			marks, err = listMarks(descriptor)
+			return err
+		})
+		return marks, err
+	}, nil)
+	return err == nil && !slices.ContainsFunc(marks, func(mark string) bool { return strings.HasPrefix(mark, inputID+" ") })
+}
+
+// listMarks returns each mark without its first byte. It begins with an input ID, which a regular file's version follows.
+func listMarks(descriptor int) (marks []string, err error) {
+	// The list is empty, without an error, on a file system that has no extended attributes.
+	if _, err := unix.Fgetxattr(descriptor, dirformat.OriginAttributePrefix, nil); !errors.Is(err, unix.ENODATA) {
+		return nil, errors.ErrUnsupported
+	}
+	buffer := make([]byte, maxAttributeBytes)
+	length, err := unix.Flistxattr(descriptor, buffer)
+	if err != nil {
+		return nil, err
+	}
+	for name := range strings.SplitSeq(string(buffer[:length]), "\x00") {
+		if !strings.HasPrefix(name, dirformat.OriginAttributePrefix) {
+			continue
 		}
-		buffer := make([]byte, maxAttributeBytes)
-		length, err := unix.Flistxattr(descriptor, buffer)
-		if err != nil {
+		if length, err = unix.Fgetxattr(descriptor, name, buffer); err != nil {
 			return nil, err
 		}
-		for name := range strings.SplitSeq(string(buffer[:length]), "\x00") {
-			if !strings.HasPrefix(name, dirformat.OriginAttributePrefix) {
-				continue
-			}
-			if length, err = unix.Fgetxattr(descriptor, name, buffer); err != nil {
-				return nil, err
-			}
-			inputIDs = append(inputIDs, string(buffer[min(1, length):length]))
-		}
-		return inputIDs, nil
-	}, nil)
+		marks = append(marks, string(buffer[min(1, length):length]))
+	}
+	return marks, nil
 }

@@ -479,7 +479,8 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 			a.finalModes[localPath], a.attributeKeys = a.getDirectoryMode(entry, existing), append(a.attributeKeys, key)
 		}
 	}
-	if entry.IsRestoredInput {
+	// Another job may have created a directory where this one had removed its input.
+	if entry.IsRestoredInput && kind == originCreated {
 		kind = originExisting
 		a.markPath(localPath, localPath, kind)
 	}

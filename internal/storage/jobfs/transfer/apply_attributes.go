@@ -102,12 +102,21 @@ func (a *applier) listReversions() (reversions []*jobfspb.Record_Update) {
 	}
 	for name, updates := range earlierUpdates {
 		info := a.statWithoutLinks(name)
-		if info != nil && !a.isOmittedPath[name] && slices.ContainsFunc(updates, func(update *jobfspb.Record_Update) bool { return fs.FileMode(update.Mode).Perm() == info.Mode().Perm() }) {
+		if info != nil && !a.isOmittedPath[name] && slices.ContainsFunc(updates, func(update *jobfspb.Record_Update) bool {
+			return fs.FileMode(update.Mode).Perm() == info.Mode().Perm() && !a.isSupersededUpdate(name, update)
+		}) {
 			input := updates[0].Input
 			reversions = append(reversions, &jobfspb.Record_Update{Input: input, Mode: input.Mode, GroupId: input.GroupId, ModificationTime: input.ModificationTime})
 		}
 	}
 	return reversions
+}
+
+// isSupersededUpdate reports whether the job no longer lists update because someone else has since moved or changed the file.
+func (a *applier) isSupersededUpdate(localPath string, update *jobfspb.Record_Update) bool {
+	return slices.ContainsFunc(a.supersededVersions[getJobPath(localPath)], func(version *jobfspb.Entry) bool {
+		return version.Mode == update.Mode && version.ModificationTime == update.ModificationTime
+	})
 }
 
 func (a *applier) applyUpdates() error {

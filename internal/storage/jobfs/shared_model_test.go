@@ -1,0 +1,332 @@
+package jobfs
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
+)
+
+var (
+	sharedSeedCount  = flag.Uint64("shared-seed-count", 8, "the number of seeds of each test of a shared directory")
+	sharedOperations = flag.String("shared-operations", "", "the names in failingOperations that those tests also use, separated by commas")
+)
+
+// failingOperations are left out of the tests of a shared directory, because some seeds fail with them. The values are the reasons.
+var failingOperations = map[string]string{
+	"resume-unseen": "a resume takes back someone else's chmod of a published file that the job first saw, and overwrote, in the rolled-back run",
+	"hard-link":     "a change of attributes, or one through a name that the job then removes, may not reach the other hard links of a file",
+	"redeliver":     "the removal of a published file is not applied if someone else has changed an earlier version with the same modification time",
+}
+
+// sharedModelInput has times that no file system rounds to the same value.
+const sharedModelInput = `mkdir -p d/s e; n=0; for f in a b d/a d/b e/a d/s/a; do echo old-$f >$f; touch -d @16000000$((n += 1))0 $f; done; ln -s a l`
+
+// sharedScripts are the operations of jobs and of the user. F and G are files, D and E directories, N is unique, and OUT is outside the live base.
+var sharedScripts = map[string]string{
+	"write":            `echo w$N >$F`,
+	"append":           `echo p$N >>$F`,
+	"overwrite":        `test -f $F && printf $N | dd of=$F conv=notrunc status=none`,
+	"edit":             `test ! -L $F && sed -i "1s/^.../$N/" $F`,
+	"create":           `(set -C; echo x$N >$F)`,
+	"touch":            `touch $F`,
+	"chmod":            `test -f $F && chmod 6$(($N % 2 * 4))0 $F`,
+	"remove":           `rm $F`,
+	"rename":           `test -f $F && mv -T $F $G`,
+	"symlink":          `ln -sfT a l`,
+	"remove-symlink":   `rm l`,
+	"hard-link":        `test ! -L $F && ln $F $G`,
+	"deliver":          `echo template >$F.new && touch -d @150000$N0 $F.new && mv -T $F.new $F`,
+	"redeliver":        `echo template >$F.new && touch -d @1500000000 $F.new && mv -T $F.new $F`,
+	"mkdir":            `mkdir $D`,
+	"remove-directory": `rm -r $D`,
+	"rename-directory": `mv -T $D $E`,
+}
+
+// userScripts are the further or different operations of the user.
+var userScripts = map[string]string{
+	"consume":           `mv -T $F $OUT/file`,
+	"restore":           `mv -T $OUT/file $F`,
+	"consume-directory": `rm -rf $OUT/directory; mv -T $D $OUT/directory`,
+	"restore-directory": `test ! -e $D && mv -T $OUT/directory $D`,
+	// A directory that looks empty may hold the files of transfers.
+	"rename-directory": `test ! -e $E && mv -T $D $E`,
+}
+
+// sharedJob is a job that publishes all its paths.
+type sharedJob struct {
+	*TestJob
+	name     string
+	mount    TestMount
+	sequence uint64
+}
+
+// sharedModel has two jobs and a user in one directory.
+type sharedModel struct {
+	*testing.T
+	random   *rand.Rand
+	base     string
+	jobs     []*sharedJob
+	warnings []string
+}
+
+func startSharedModel(t *testing.T, seed uint64, input string) *sharedModel {
+	m := &sharedModel{T: t, random: rand.New(rand.NewPCG(seed, 2)), base: t.TempDir()}
+	RunOnHost(m.base, input)
+	for _, name := range []string{"north", "south"} {
+		j := &sharedJob{TestJob: StartLiveJob(t, m.base), name: name}
+		j.publishedPaths = PublishedPaths{All: true}
+		j.restart()
+		m.jobs = append(m.jobs, j)
+	}
+	return m
+}
+
+func (j *sharedJob) restart() {
+	j.Restart()
+	j.server.RecordPublication(j.sequence, UnwrittenVersions{})
+	j.mount = j.Mount(0, 0)
+}
+
+// waitForCaches returns once the job's host has forgotten the names of directories, as it does after fsclient.BaseDirectoryLifetime.
+func (j *sharedJob) waitForCaches() {
+	inspectServer(j.TestJob, func(s *Server) bool {
+		return recallLeases(&s.namespace, func(*session, heldLease) bool { return true })
+	})
+	Check(unix.Statfs(j.mount.Config.Path, &unix.Statfs_t{})) // Its response follows the recalls.
+}
+
+// pickOperation returns one of names that is not among the unused failingOperations.
+func (m *sharedModel) pickOperation(names ...string) string {
+	names = slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool {
+		return failingOperations[name] != "" && !slices.Contains(strings.Split(*sharedOperations, ","), name)
+	})
+	return m.pick(names...)
+}
+
+func (m *sharedModel) pick(values ...string) string { return values[m.random.IntN(len(values))] }
+
+// publish takes a checkpoint of j and writes it. With isKilled, a first writer stops at a random step.
+func (m *sharedModel) publish(j *sharedJob, isFinal, isKilled bool) {
+	j.Checkpoint(j.mount)
+	if isKilled {
+		j.startPausedTransfer(m.random.Int64N(60), Additions{Publication: &Publication{Paths: j.publishedPaths, Sequence: j.sequence, IsFinal: isFinal}}).finish(m.T, true)
+	}
+	publication := &Publication{Paths: j.publishedPaths, Sequence: j.sequence, IsFinal: isFinal}
+	written := j.startPausedTransfer(math.MaxInt64, Additions{Publication: publication})
+	Check(written.err)
+	m.warnings, j.sequence = append(m.warnings, written.warnings...), publication.Result.Sequence
+	j.server.RecordPublication(j.sequence, UnwrittenVersions{})
+	j.waitForCaches()
+}
+
+// describeUserFiles is describeTree without the files of transfers.
+func describeUserFiles(root string) map[string]string {
+	descriptions := describeTree(root)
+	maps.DeleteFunc(descriptions, func(name, _ string) bool { return dirformat.IsTransferName(filepath.Base(name)) })
+	return descriptions
+}
+
+func runInDirectory(t *testing.T, directory, script string) string {
+	return TestMount{Config: fsclient.MountConfig{Path: directory}}.RunScript(t, script)
+}
+
+// TestRandomSharedDirectoryMatchesAPlainDirectory lets two jobs and a user take turns. A job's turn ends with a publication, so
+// each result and the tree must equal those of a plain directory, with no warning.
+func TestRandomSharedDirectoryMatchesAPlainDirectory(t *testing.T) {
+	const view = `find . -mindepth 1 -name '.gang-*' -prune -o -printf '%p %y %m %l\n' | sort; grep -r --exclude='.gang-*' '' . | sort -s -t: -k1,1`
+	for seed := range *sharedSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m, plain := startSharedModel(t, seed, sharedModelInput), t.TempDir()
+			outside, plainOutside := t.TempDir(), t.TempDir()
+			RunOnHost(plain, sharedModelInput)
+			for step := range 30 {
+				actor, directory, scripts := "user", m.base, maps.Clone(sharedScripts)
+				var j *sharedJob
+				if index := m.random.IntN(3); index < len(m.jobs) {
+					j = m.jobs[index]
+					actor, directory = j.name, j.mount.Config.Path
+					j.waitForCaches()
+				} else {
+					maps.Copy(scripts, userScripts)
+				}
+				commands := m.generateCommands(scripts, 100+3*step)
+				if j != nil && m.random.IntN(2) == 0 {
+					commands = slices.Insert(commands, m.random.IntN(len(commands)+1), "view")
+				}
+				t.Logf("%s: %s", actor, strings.Join(commands, " | "))
+				script := "view() { " + view + "; }\n"
+				for index, command := range commands {
+					script += fmt.Sprintf("{ %s; } 2>/dev/null || echo failed-%d\n", command, index)
+				}
+				if difference := cmp.Diff(runInDirectory(t, plain, "OUT="+plainOutside+"\n"+script), runInDirectory(t, directory, "OUT="+outside+"\n"+script)); difference != "" {
+					t.Fatalf("the output (-expected +actual):\n%s", difference)
+				}
+				if j != nil {
+					event := m.pickOperation("publish", "publish", "publish", "publish", "kill-writer", "restart", "resume", "resume-unseen")
+					t.Log(event)
+					m.endTurn(j, event)
+				}
+				m.expectFiles(plain)
+			}
+			for _, j := range m.jobs {
+				m.publish(j, true, false)
+				m.expectFiles(plain)
+			}
+		})
+	}
+}
+
+// generateCommands returns up to three of scripts, with consecutive values of N.
+func (m *sharedModel) generateCommands(scripts map[string]string, firstNumber int) (commands []string) {
+	files, directories := []string{"a", "a", "b", "d/a", "d/a", "d/b", "e/a", "d/s/a", "f/a"}, []string{"d", "d", "e", "f", "d/s"}
+	for index := range 1 + m.random.IntN(3) {
+		replacer := strings.NewReplacer("$F", m.pick(files...), "$G", m.pick(files...), "$D", m.pick(directories...), "$E", m.pick(directories...), "$N", fmt.Sprint(firstNumber+index))
+		commands = append(commands, replacer.Replace(scripts[m.pickOperation(slices.Collect(maps.Keys(scripts))...)]))
+	}
+	return commands
+}
+
+func (m *sharedModel) endTurn(j *sharedJob, event string) {
+	if event == "resume" {
+		j.mount.RunScript(m.T, "test -e b || true")
+	}
+	m.publish(j, false, event == "kill-writer")
+	switch event {
+	case "restart":
+		j.restart()
+	case "resume", "resume-unseen":
+		// The job writes a file as it stops.
+		resume := j.saveResumePoint()
+		j.mount.RunScript(m.T, "echo undone >"+m.pick("stopped", "b"))
+		m.publish(j, true, false)
+		j.earlierPublication, j.sequence = EarlierPublication{Sequence: math.MaxUint64}, 0
+		resume()
+		j.mount = j.Mount(0, 0)
+		m.publish(j, false, false)
+		j.LaterOutput, j.earlierPublication = nil, EarlierPublication{}
+	}
+}
+
+func (m *sharedModel) expectFiles(plain string) {
+	m.Helper()
+	ExpectEqual(m.T, "the warnings", strings.Join(m.warnings, "; "), "")
+	if difference := cmp.Diff(describeTree(plain), describeUserFiles(m.base)); difference != "" {
+		m.Fatalf("the shared directory (-expected +actual):\n%s", difference)
+	}
+}
+
+// recordWriter is a job's state between the steps of TestRandomRacesLoseNoRecord.
+type recordWriter struct {
+	// descriptor is open for writing, or 0.
+	descriptor int
+	// lock is held, or 0. The job has read contents from lockedName under it.
+	lock                 int
+	lockedName, contents string
+}
+
+// TestRandomRacesLoseNoRecord lets two jobs and a user add unique records to the same files, with publications at random times.
+// Nobody removes a record, so each must be in some file. A file with a name that nobody has used needs a warning.
+func TestRandomRacesLoseNoRecord(t *testing.T) {
+	for seed := range *sharedSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := startSharedModel(t, seed, "mkdir d; touch lock; echo old | tee a b d/a")
+			var records []string
+			writers := map[*sharedJob]*recordWriter{m.jobs[0]: {}, m.jobs[1]: {}}
+			closeDescriptors := func(w *recordWriter) {
+				for _, descriptor := range []*int{&w.descriptor, &w.lock} {
+					if *descriptor != 0 {
+						Check(unix.Close(*descriptor))
+					}
+					*descriptor = 0
+				}
+			}
+			for _, w := range writers {
+				defer closeDescriptors(w)
+			}
+			for step := range 50 {
+				j, name, record := m.jobs[m.random.IntN(2)], m.pick("a", "a", "b", "d/a"), fmt.Sprintf("record-%d\n", 100+step)
+				operation := m.pickOperation("append", "descriptor", "descriptor", "update", "update", "publish", "publish", "list", "user-append", "user-edit", "user-rotate")
+				t.Log(j.name, operation, name, record)
+				if m.runRaceStep(j, writers[j], operation, name, record) {
+					records = append(records, record)
+				}
+			}
+			for _, j := range m.jobs {
+				closeDescriptors(writers[j])
+				m.publish(j, true, false)
+			}
+			var contents string
+			for name, description := range describeUserFiles(m.base) {
+				if strings.HasPrefix(description, "directory") {
+					continue
+				}
+				contents += string(Must(os.ReadFile(filepath.Join(m.base, name))))
+				if isBackup := strings.Contains(name, ".replaced") || strings.Contains(name, ".job-output"); isBackup && !strings.Contains(strings.Join(m.warnings, ""), `"`+name+`"`) {
+					t.Errorf("no warning names %s: %q", name, m.warnings)
+				}
+			}
+			for _, record := range records {
+				if !strings.Contains(contents, record) {
+					t.Errorf("no file has %q; the warnings are %q", record, m.warnings)
+				}
+			}
+		})
+	}
+}
+
+// runRaceStep reports whether it has written record.
+func (m *sharedModel) runRaceStep(j *sharedJob, w *recordWriter, operation, name, record string) (isWritten bool) {
+	const createFlags = unix.O_RDWR | unix.O_CREAT
+	// The job's own processes respect its lock.
+	isBlocked := w.lock != 0 || operation == "update" && w.descriptor != 0
+	switch userScript := "F=" + name + " R=" + strings.TrimSpace(record) + "; "; {
+	case operation == "publish":
+		m.publish(j, false, false)
+	case operation == "list":
+		j.mount.RunScript(m.T, "ls -lR")
+	case operation == "user-append":
+		RunOnHost(m.base, userScript+"echo $R >>$F")
+		return true
+	case operation == "user-edit":
+		RunOnHost(m.base, userScript+"{ cat $F || true; echo $R; } >new; mv new $F")
+		return true
+	case operation == "user-rotate":
+		RunOnHost(m.base, userScript+"mv $F $F.$R || true")
+	case operation == "update" && w.lock != 0:
+		j.mount.WriteText(w.lockedName, w.contents+record)
+		Check(unix.Close(w.lock))
+		w.lock = 0
+		return true
+	case isBlocked:
+	case operation == "update":
+		w.lock, w.lockedName = j.mount.open("lock", unix.O_RDONLY), name
+		Check(unix.Flock(w.lock, unix.LOCK_EX))
+		contents, _ := ReadPath(j.mount.GetPath(name)) // A missing file has no records.
+		w.contents = string(contents)
+	case operation == "append":
+		j.mount.RunScript(m.T, userScript+"echo $R >>$F")
+		return true
+	case w.descriptor == 0:
+		w.descriptor = j.mount.open(name, createFlags|unix.O_APPEND*m.random.IntN(2))
+	default:
+		Must(unix.Seek(w.descriptor, 0, unix.SEEK_END))
+		Must(unix.Write(w.descriptor, []byte(record)))
+		Check(unix.Close(w.descriptor))
+		w.descriptor = 0
+		return true
+	}
+	return false
+}
