@@ -29,3 +29,16 @@ The result is a key for each installed version in the job's record, like those o
 - Everything in an output that is not ordered, which is that of a job that does not publish.
 
 The repetition still transfers the contents of the files that it skips.
+
+## Cost
+
+Export and transfer to a local directory, in one process on 4 CPUs, with the changes of journal/explicit-changes.md included. The versions ran alternately, three times each, on a machine that other work
+overloaded, so only the first row shows a difference. 100,000 files did not finish in the test's time limit there, for either version.
+
+| Publication | 2566f39d | Now |
+|---|---|---|
+| A file of 1 MiB, an appended line and a removal (mean of 20) | 7.5, 9.1, 8.1 ms | 8.9, 11.1, 9.4 ms |
+| 20,000 new files | 21.1, 19.5, 37.0 s | 19.3, 20.6, 18.2 s |
+| One further file after those | 0.49, 0.41, 0.50 s | 0.58, 0.43, 0.43 s |
+
+Each publication saves the record once more, and creates a sentinel in each directory. The record has 8 bytes for each file of the newest publication, so above about 500 files it is a visible file on ext4.
