@@ -197,3 +197,24 @@ The author of the audit (model-labelled) read them at 96aced3a, and ran none of 
 
 `checkpoints/presaved-output-survives-crash-and-move` wrote 22.9 MB and waited until 20 MB had two copies. A host saves only 16 MiB or more, so a save that began between 16.8 and 20 MB left the rest to the next cut, and the wait timed out in one CI run.
 The test now writes 38.9 MB, of which at least 22 MB are saved wherever a save begins. Its conditions and its timeout are unchanged. No one else has reviewed this change.
+
+## Events instead of time limits and repeated attempts
+
+[The reasons and runs](continuous-integration.md#what-was-still-left-to-chance) are with the other work on CI. The verdicts are the author's.
+
+| Test | Change | Strictness |
+|---|---|---|
+| `TestBrokenBuilds` | The disks commit only at a sync. A scenario starts once every rank is at its gate, not only rank 0 | Stricter: a power loss discards more |
+| Its "commit without fsync" | The defect also omits an agent's other syncs | The same promise. Any one of them committed the journal |
+| Its "drop in-flight bytes" | Waits for the step, or for the job's timeout, instead of 4 s | Stricter: the unmodified build always restarts three times |
+| Its "no hold" | The 4 s without a step count only after a `job_held` event | Stricter |
+| Its "job directory not rolled back" | The defect waits for a file, which the test removes 20 steps after the save began. The unmodified job restarts at step 70 | The same promise. Its cut still meets running ranks |
+| Its "restart after a short pause" | The pause lasts 2.5 s and until `outage_started`, or until the restart | Stricter: the pause is longer |
+| Its three scenarios with a restart at step 180 | The gates close until the observers have seen every new rank | As strict |
+| The fault checker's products | Only a batch job's product may be undone by a resume | Stricter. It still exempts one that a checkpoint published during the cancellation |
+| `campaign/fatal-signal-saved-in-hold`, `checkpoints/moved-files-need-source` | One attempt. The second drains its destination until the move, and first moves the source off the coordinator's host | Stricter |
+| `checkpoints/crash-in-save-blocks-checkpoints` | The victim is stopped in its first writes, and killed once another host has pinned an image. One crash, one request | Stricter: it never passes without an aborted cut. The victim is no longer the coordinator's host. It fails with 31b3b2c |
+| `campaign/held-after-replica-loss` | Forbids any hold, instead of one over 15 s, and needs an idle machine | Stricter, but **no longer in CI**. There, `campaign/commit-after-replica-loss` requires the commits, `TestReplicationExpectsAllThatTheReplicaLacksBeforeItSends` the expected bytes, and `pacing`'s tests the rate that follows |
+| The throttle's end-to-end test | Waits up to 2 minutes for idle CPUs before it skips | The same assertions |
+| `TestMPI`, from start to exit | Each rank gets up to 38 ms of CPU time between two moves, and 500 moves fail | Stricter: the pause no longer grows |
+| `leads/batch-rename-gets-eintr`, `leads/sigchld-handler-interrupts-dlopen` | The handler sets the timer again up to twice | Stricter: a second signal within one call is back |

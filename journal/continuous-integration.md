@@ -106,3 +106,24 @@ timeout it keeps the nodes' stacks. A cluster also reports 30 s before its packa
 The message means that the test ran out of descriptors: it keeps about 22 for each move, and a limit of 900 reproduces it. So the job had not ended after about 900 moves, with at most 38 ms between two.
 It was probably starved, since the other cases of that test took ten times as long too. A hang is not excluded; 120 runs under contention took at most 33 moves.
 The time between two moves now grows after 100 of them. A starved job then ends, and a hung one still fails the test.
+
+## What was still left to chance
+
+A review (model-labelled) listed the tests whose result still depended on timing. [changed-tests.md](changed-tests.md#events-instead-of-time-limits-and-repeated-attempts) has each replacement.
+The runs below shared 4 CPUs among five copies, at load averages of 130 to 540.
+
+| Test | Finding |
+|---|---|
+| `checkpoints/moved-files-need-source` | It failed 3 of 13 runs in its set-up, and none for its single attempt. It assumed a placement, but the source had the coordinator or every host had a copy, probably because placement follows the hosts' noise. 20 of 20 since |
+| `checkpoints/crash-in-save-blocks-checkpoints` | A first version waited for a new segment file, but a save appends to existing ones. The victim now stops at an `open` once its store has grown |
+| `TestMPI`, from start to exit | With CPU time as the unit, 48 runs needed at most 21 interruptions. That fits starvation as the cause of the run with 900 moves, and does not prove it |
+
+**The simulation's broken builds** keep their random schedules. A scripted scenario for each would show only that the scenario catches the defect, and not that the campaign does. Their result is fixed for a commit, and
+the margins make it unlikely that another random stream changes it. The rarest of the 19 defects fails one schedule in 600, of 40,000. For 17, every failure counted had the expected violation. "Never repair" had another in 1 of 16,
+and "cut before the previous save has stopped" in 5 of 20, so about one stream in 1,000 has none of the expected kind among its first five.
+
+**A stalled disk fails everything.** In one full run, other work blocked `fsync` on the shared disk for minutes. About 50 tests failed within that time: etcd's requests timed out, so the manager gave up its leadership, and jobs that
+had succeeded could not deliver their output. `TestCampaign` and `TestFilesKeepIdentitiesOffsetsAndLocks` were among them, so this may also explain their earlier single failures. `/proc/pressure/io` tells this case from a bug, and a
+`TMPDIR` in memory avoids it.
+
+**Fixed sleeps** remain in about 45 reproducers. Most of those that were read are the trigger, or give the bug time to act where the fixed product has no event. A slow machine can make such a script miss its bug.
