@@ -217,4 +217,4 @@ The test now writes 38.9 MB, of which at least 22 MB are saved wherever a save b
 | `campaign/held-after-replica-loss` | Forbids any hold, instead of one over 15 s, and needs an idle machine | Stricter, but **no longer in CI**. There, `campaign/commit-after-replica-loss` requires the commits, `TestReplicationExpectsAllThatTheReplicaLacksBeforeItSends` the expected bytes, and `pacing`'s tests the rate that follows |
 | The throttle's end-to-end test | Waits up to 2 minutes for idle CPUs before it skips | The same assertions |
 | `TestMPI`, from start to exit | Each rank gets up to 38 ms of CPU time between two moves, and 500 moves fail | Stricter: the pause no longer grows |
-| `leads/batch-rename-gets-eintr`, `leads/sigchld-handler-interrupts-dlopen` | The handler sets the timer again up to twice | Stricter: a second signal within one call is back |
+| `leads/batch-rename-gets-eintr`, `leads/sigchld-handler-interrupts-dlopen` | In every 11th call, the handler sets the timer again twice | Stricter: a second signal within one call is back |

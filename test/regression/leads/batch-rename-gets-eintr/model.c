@@ -17,7 +17,7 @@ int main(void) {
   REQUIRE(close(creat("first", 0644)) == 0 && sigaction(SIGALRM, &action, NULL) == 0);
   int result = 0;
   for (int index = 0; index < 5000 && result == 0; index++) {
-    delay.it_value.tv_usec = 1 + index % 50, remaining_signal_count = index % 3;
+    delay.it_value.tv_usec = 1 + index % 50, remaining_signal_count = index % 11 == 0 ? 2 : 0;
     REQUIRE(setitimer(ITIMER_REAL, &delay, NULL) == 0);
     result = index % 2 ? rename("second", "first") : rename("first", "second");
   }

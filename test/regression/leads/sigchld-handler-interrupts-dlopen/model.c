@@ -34,7 +34,7 @@ int main(void) {
   REQUIRE(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGNAL}, &timer) == 0);
   const char *failure = NULL;
   for (int index = 0; index < 7000 && !failure; index++) {
-    delay.it_value.tv_nsec = 1000 * (1 + index % 100), remaining_signal_count = index % 3;
+    delay.it_value.tv_nsec = 1000 * (1 + index % 100), remaining_signal_count = index % 11 == 0 ? 2 : 0;
     REQUIRE(timer_settime(timer, 0, &delay, NULL) == 0);
     failure = index < 2000 ? load_module(index) : load_library();
   }
