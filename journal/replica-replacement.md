@@ -16,9 +16,11 @@ only for all of a writer's images at once, and kept its own record of replica ho
 | **The writer reports each unfinished copy, and waits for `Redirect`** | Chosen. One mechanism serves full, dead, silent, slow and hung replica hosts |
 
 The coordinator's `replicaTable` is the one record of a running step's replica hosts. A worker has its part of the table, and the leader gets it back as `current_replicas` after a presave.
-Each choice is named by the sequence of the command that made it, so a delayed report or `Redirect` has no effect, and a report that lags shows a lost one. P1 does not depend on any of this: the holders in a commit are the stores that confirmed their pins.
+Each choice is named by the sequence of the command that made it, so a delayed report or `Redirect` has no effect, and a report that lags shows a lost one. The holders in a commit are the stores that confirmed their pins.
 
 A cut still aborts if no other host has room, or if a fourth host fails for one image, which points to the writer. The abort is kept for the first case because it leads to the local save and to the release of third copies, which make room.
+
+It also aborts if a host fails after it has [confirmed a copy](bug-commit-names-replaced-replica.md). Sending only that image again would need a further step for writers that have answered, which is not built.
 
 ## Disk space
 

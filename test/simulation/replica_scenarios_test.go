@@ -30,8 +30,10 @@ func runReplicaScenario(t *testing.T, timeout time.Duration, injectFault func(s 
 		s.runUntil("a checkpoint", 2*wholeImageTime, func() bool { return j.committed.GetId() > 0 })
 
 		_, _, idle := s.getHosts()
+		// The job directory is confirmed at once, and a cut cannot commit once that copy is lost.
+		directoryReplica := j.committed.GetDirectory().GetHolders()[1].Host
 		index := slices.IndexFunc(j.committed.GetRanks(), func(saved *gangpb.SavedImage) bool {
-			return slices.Contains(idle, s.hostsByName[saved.Holders[1].Host])
+			return saved.Holders[1].Host != directoryReplica && slices.Contains(idle, s.hostsByName[saved.Holders[1].Host])
 		})
 		if index < 0 {
 			t.Fatalf("seed %d: checkpoint %v has no copy on a host without ranks; violation: %v", seed, j.committed, s.violation)
@@ -106,5 +108,20 @@ func TestOutageOfAWriterReplacesNoReplicaHost(t *testing.T) {
 		_, peers, _ := s.getHosts()
 		s.isolateHosts(12*time.Second, peers...)
 		return false
+	})
+}
+
+func TestNoCommitNamesAHostThatDiedAfterItConfirmedACopy(t *testing.T) {
+	runScenario(t, 0, func(s *scenario) {
+		_, peers, idle := s.getHosts()
+		previousID, replica := s.job.committed.Id, drawElement(&s.engine, idle)
+		peers[0].store.slowUntil = s.now + time.Second
+		s.sendTask(s.job, "checkpoint", &gangpb.CheckpointRequest{Job: &gangpb.JobIncarnation{JobId: s.job.id, Incarnation: s.job.stored.Incarnation}})
+		s.runFor(300 * time.Millisecond)
+		s.crashHost(replica, false, time.Minute)
+		s.runUntil("a commit", 10*time.Second, func() bool { return s.job.committed.Id > previousID })
+		if slices.ContainsFunc(s.job.committed.Ranks, func(saved *gangpb.SavedImage) bool { return saved.Holders[1].Host == replica.name }) {
+			s.reportViolation("replicas: checkpoint %d names %s, which has crashed", s.job.committed.Id, replica.name)
+		}
 	})
 }

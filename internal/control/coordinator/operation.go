@@ -107,6 +107,10 @@ func (c *Coordinator) runCommands(owner protocol, hosts []string, timeout time.D
 		case failure != nil:
 			c.failOperation(owner, failure)
 		default:
+			if failure := current.step.replicas.findFailedHolder(answers); failure != nil {
+				c.abortForReplica(owner, failure)
+				return
+			}
 			current.step = nil
 			owner.completeStep(c, answers)
 		}

@@ -260,7 +260,33 @@ func (c *Coordinator) sendRedirect(current *operation, entries []*replica) (sequ
 	return command.Sequence
 }
 
-// abortForReplica ends an operation that has no other replica host. The next avoids all that have failed in it.
+// findFailedHolder returns the failure of a replaced host that had confirmed another image of answers before, and may have lost it.
+// A full disk loses nothing. It returns nil if t is nil.
+func (t *replicaTable) findFailedHolder(answers results) *workerpb.Failure {
+	if t == nil || len(t.failures) == 0 {
+		return nil
+	}
+	isReplica := map[string]bool{}
+	for _, answer := range answers {
+		images := []*gangpb.SavedImage{answer.Directory, answer.Logs, answer.HostFiles, answer.DirectoryVolume}
+		for _, image := range answer.Images {
+			images = append(images, image.Image)
+		}
+		for _, image := range images {
+			if holders := image.GetHolders(); len(holders) > 1 {
+				isReplica[holders[1].Host] = true
+			}
+		}
+	}
+	for _, failure := range t.failures {
+		if isReplica[failure.Host] && failure.Cause.GetKind() != gangpb.CauseDiskFull {
+			return failure
+		}
+	}
+	return nil
+}
+
+// abortForReplica ends an operation whose images cannot all get a second host. The next avoids all that have failed in it.
 func (c *Coordinator) abortForReplica(owner protocol, failure *workerpb.Failure) {
 	for _, earlier := range owner.getOperation().step.replicas.failures {
 		c.recordFailedReplica(earlier)

@@ -369,6 +369,9 @@ func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
 				continue
 			}
 			result.Images = append(result.Images, &workerpb.RankImage{Rank: uint32(rank), Image: &gangpb.SavedImage{}})
+			if message.GetSave() != nil {
+				result.Images[len(result.Images)-1].Image.Holders = []*gangpb.Holder{{Host: host}, {Host: s.copies[rank].host}}
+			}
 			result.WorkAtRisk = &workerpb.WorkAtRisk{SinceSavedCut: durationpb.New(time.Duration(rank+1) * time.Second)}
 		}
 		s.isStopped = s.isStopped || message.GetStop() != nil || message.GetFreeze().GetOmitsRanks()

@@ -30,7 +30,7 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint())); err != nil {
+	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint()), c.checkHoldersAreUp(request.GetCheckpoint())); err != nil {
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
 	j.retainPreFailureCheckpoint(request.GetCheckpoint())
@@ -139,6 +139,16 @@ func (s *hostSet) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
 		}
 		if len(hosts) < s.countRequiredCopies(j.GetSpec()) {
 			return fmt.Errorf("%s has holder count %d, expected at least %d", name, len(hosts), s.countRequiredCopies(j.GetSpec()))
+		}
+	}
+	return nil
+}
+
+// checkHoldersAreUp keeps a cut that has lost a copy during its save from replacing a checkpoint that repairs have kept whole.
+func (s *hostSet) checkHoldersAreUp(checkpoint *gangpb.Checkpoint) error {
+	for name, image := range iterateImages(checkpoint) {
+		if host := s.findHostName(listHolderHosts(image), (*host).isDown); host != "" {
+			return fmt.Errorf("%s is on host %s, which is down", name, host)
 		}
 	}
 	return nil

@@ -160,3 +160,14 @@ func TestFirstOutcomeOfMigrationStands(t *testing.T) {
 	h.expectCode(finish(5, true), codes.Aborted)
 	h.expectJob(job, "running", 1, "")
 }
+
+func TestCommitWithAHolderThatIsDownIsRefused(t *testing.T) {
+	h := newHarness(t, 4)
+	job := h.run(newSpec(1))
+	request, err := h.buildCommit(job)
+	h.check(err)
+	h.crash(request.Checkpoint.Ranks[0].Holders[1].Host)
+	h.advance(time.Second)
+	h.expectCode(h.core.CommitCheckpoint(job.GetCoordinator(), request), codes.Aborted)
+	h.commit(job)
+}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// checkImageCount waits, because a store closes a replicated image only after its response.
+// checkImageCount waits, because batches of a failed transfer may still be in flight.
 func (h *testHost) checkImageCount(t *testing.T, expectedCount uint64) {
 	t.Helper()
 	for deadline := time.Now().Add(30 * time.Second); h.getUsedBytes()/mebibyte != expectedCount; time.Sleep(time.Millisecond) {

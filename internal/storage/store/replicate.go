@@ -129,6 +129,7 @@ func (s *Store) servePin(c *connection, request *storepb.Request) error {
 	if refusal := supplier.refusal.Load(); refusal != nil && err != nil {
 		err = *refusal
 	}
+	image.Close() // A release that follows the response finds only the pin.
 	response := encodeError(err)
 	response.StoreId = storeID
 	if sendErr := c.send(response, nil); sendErr != nil || supplier.hasPendingDemands() {
