@@ -55,6 +55,12 @@ An image takes 1.016 times its memory on disk, because of its index. Ranks that 
 | 1,024 | 1,004 | 4,105 | No second checkpoint |
 
 Four images of a rank that uses over 98.4% of its limit exceed four times that limit, whatever the leader does. The guide therefore says 4.1 times, plus 512 MiB for the headroom and the libraries.
+On that size, the last row commits with no aborted cut, with 1,024 MiB of staging memory and with 128. One earlier run with 128 timed out on an overloaded machine.
+
+## The loss of a rack
+
+`scaled-night` with 48 ranks on 60 hosts, on tmpfs and 4 shared CPUs, never committed again after the loss of a rack. It now ended with the right output in both of two runs, and no disk had over 214 of 248 MiB in use after a commit.
+The second run, at a load average above 300, also restarted three times without a fault, because hosts could not reach each other for about 10 s.
 
 ## Cost
 
