@@ -18,7 +18,7 @@ import (
 const testTimeout = 5 * time.Minute
 
 // releasedCommits lists every release whose formats must open.
-var releasedCommits = []string{"31b3b2c", "2bbe24b", "b55ae3e"}
+var releasedCommits = []string{"31b3b2c", "2bbe24b", "b55ae3e", "2566f39d"}
 
 func TestMain(m *testing.M) { os.Exit(tc.RunTests(m)) }
 

@@ -1,4 +1,4 @@
-// Command regression runs the reproducers below a directory side by side, each on CPUs of its own, and
+// Command regression runs the reproducers below a directory side by side, on separate sets of CPUs, and
 // checks their results. See README.md.
 package main
 
@@ -29,7 +29,7 @@ func main() {
 	flag.Parse()
 	names, err := listScripts(*directory, *pattern, *selectsIdleMachine)
 	if err == nil {
-		err = runScripts(*directory, names, *cpuCount)
+		err = runScripts(*directory, names, *cpuCount, !*selectsIdleMachine)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "FAIL", err)
@@ -62,38 +62,42 @@ func listScripts(directory, pattern string, selectsIdleMachine bool) (names []st
 	return names, nil
 }
 
-func runScripts(directory string, names []string, cpuCount int) error {
+func runScripts(directory string, names []string, cpuCount int, sharesCPUs bool) error {
 	cpus, cpusErr := machine.ListCPUs()
 	absolute, pathErr := filepath.Abs(directory)
 	if err := errors.Join(cpusErr, pathErr); err != nil {
 		return err
 	}
-	pending := make(chan string, len(names))
+	// Most scripts of open bugs wait for something that never happens, so each set of CPUs runs one of those beside one of the others.
+	queues, expectedMessages := map[bool]chan string{false: make(chan string, len(names)), true: make(chan string, len(names))}, map[string]string{}
 	for _, name := range names {
-		pending <- name
+		// A script without a readable file must pass.
+		expectedMessage, _ := os.ReadFile(filepath.Join(absolute, name, "expected-failure"))
+		expectedMessages[name] = strings.TrimSpace(string(expectedMessage))
+		queues[sharesCPUs && expectedMessages[name] != ""] <- name
 	}
-	close(pending)
 	var mu sync.Mutex
 	var workers sync.WaitGroup
 	results := summary{}
 	cpuCount = min(max(cpuCount, 1), len(cpus))
-	for ownCPUs := range slices.Chunk(cpus[:len(cpus)/cpuCount*cpuCount], cpuCount) {
-		workers.Go(func() {
-			for name := range pending {
-				startTime := time.Now()
-				exitCode, output := runScript(filepath.Join(absolute, name, "check"), ownCPUs)
-				// A script without a readable file must pass.
-				expectedMessage, _ := os.ReadFile(filepath.Join(absolute, name, "expected-failure"))
-				result := classifyResult(exitCode, output, strings.TrimSpace(string(expectedMessage)))
-				mu.Lock()
-				results[result] = append(results[result], name)
-				fmt.Printf("--- %s: %s (exit code %d, %.0f s)\n", result, name, exitCode, time.Since(startTime).Seconds())
-				if exitCode != 0 {
-					fmt.Println(strings.TrimSpace(output))
+	for _, pending := range queues {
+		close(pending)
+		for ownCPUs := range slices.Chunk(cpus[:len(cpus)/cpuCount*cpuCount], cpuCount) {
+			workers.Go(func() {
+				for name := range pending {
+					startTime := time.Now()
+					exitCode, output := runScript(filepath.Join(absolute, name, "check"), ownCPUs)
+					result := classifyResult(exitCode, output, expectedMessages[name])
+					mu.Lock()
+					results[result] = append(results[result], name)
+					fmt.Printf("--- %s: %s (exit code %d, %.0f s)\n", result, name, exitCode, time.Since(startTime).Seconds())
+					if exitCode != 0 {
+						fmt.Println(strings.TrimSpace(output))
+					}
+					mu.Unlock()
 				}
-				mu.Unlock()
-			}
-		})
+			})
+		}
 	}
 	workers.Wait()
 	return results.check()
