@@ -88,6 +88,9 @@ func (r *Rank) signalSlots(machine *vm.VM, signal syscall.Signal, target gangpb.
 				_ = syscall.Kill(pid, signal) // It may have exited.
 			}
 		case target == gangpb.SignalTarget_SIGNAL_TARGET_STEPS:
+			if signal == syscall.SIGTERM {
+				step.AnnounceTermination(int(serverPID))
+			}
 			for _, taskPID := range step.ListSlotProcesses(int(serverPID)).Tasks {
 				pids = append(pids, step.ListTaskProcesses(taskPID, all)...)
 			}

@@ -72,6 +72,18 @@ func ListTaskProcesses(taskPID int, candidates []int) (pids []int) {
 	return slices.Compact(slices.Sorted(slices.Values(pids)))
 }
 
+// AnnounceTermination precedes a SIGTERM for only the tasks. The server and the script's launchers then leave them time to terminate.
+func AnnounceTermination(serverPID int) {
+	_ = unix.Kill(serverPID, syscall.SIGTERM) // It may have exited, as may each launcher.
+	for _, script := range ListSlotProcesses(serverPID).Script {
+		for _, pid := range proctree.ListTree(script) {
+			if isLauncher(pid) {
+				_ = unix.Kill(pid, getNotice(syscall.SIGTERM))
+			}
+		}
+	}
+}
+
 // SignalProcesses is for an agent. pids has all processes of each process group whose leader it has.
 func SignalProcesses(pids []int, signal syscall.Signal) {
 	_, isNotice := decodeNotice(signal)
