@@ -30,7 +30,7 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint()), c.checkHoldersAreUp(request.GetCheckpoint())); err != nil {
+	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint()), c.checkHoldersAreUp(j, request.GetCheckpoint())); err != nil {
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
 	j.retainPreFailureCheckpoint(request.GetCheckpoint())
@@ -145,10 +145,13 @@ func (s *hostSet) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
 }
 
 // checkHoldersAreUp keeps a cut that has lost a copy during its save from replacing a checkpoint that repairs have kept whole.
-func (s *hostSet) checkHoldersAreUp(checkpoint *gangpb.Checkpoint) error {
+// The coordinator vouches for the job's own hosts, which the leader may suspect only because they have lost the managers.
+func (s *hostSet) checkHoldersAreUp(j *job, checkpoint *gangpb.Checkpoint) error {
+	isUsed := countNames(append(listRankHosts(j.Job), j.GetCoordinator()))
+	isLost := func(h *host) bool { return h.isDown() || h.isSuspected() && isUsed[h.name] == 0 }
 	for name, image := range iterateImages(checkpoint) {
-		if host := s.findHostName(listHolderHosts(image), (*host).isDown); host != "" {
-			return fmt.Errorf("%s is on host %s, which is down", name, host)
+		if host := s.findHostName(listHolderHosts(image), isLost); host != "" {
+			return fmt.Errorf("%s is on host %s, which does not answer", name, host)
 		}
 	}
 	return nil

@@ -171,3 +171,16 @@ func TestCommitWithAHolderThatIsDownIsRefused(t *testing.T) {
 	h.expectCode(h.core.CommitCheckpoint(job.GetCoordinator(), request), codes.Aborted)
 	h.commit(job)
 }
+
+func TestCommitWithASuspectedHolderOutsideTheJobIsRefused(t *testing.T) {
+	h := newHarness(t, 4)
+	other, job := h.runWithWorkAtRisk(newSpec(2)), h.run(newSpec(2))
+	request, err := h.buildCommit(job)
+	h.check(err)
+	replica := other.GetCoordinator()
+	request.Checkpoint.Ranks[0] = h.newImage(job.GetRanks()[0].GetHost(), replica)
+	h.agents[replica].state = agentPaused
+	h.advance(10 * time.Second)
+	h.expectJob(other, "running", 1, "does not hear host "+replica)
+	h.expectCode(h.core.CommitCheckpoint(job.GetCoordinator(), request), codes.Aborted)
+}
