@@ -36,6 +36,18 @@ A directory that the resumed job must follow through the host's rename is still 
 A whiteout hid every modification time between the oldest and the newest saved version, which spans years after `cp -p`. It now has the exact times. Above 129 versions of a file
 it joins the closest ones. A file that the job only appends to keeps a range, because an append in place can leave the time of its transfer. Stored ranges have no gaps, and mean what they did.
 
+## Cost
+
+Three alternating runs of 2566f39d and of this design, on tmpfs and four cores of a heavily loaded machine, so that only large differences count. A run with 100,000 files did not end in time there.
+
+| Operation | Before | After |
+|---|---|---|
+| Create 10,000 files | 10.1 to 11.6 s | 9.2 to 10.6 s |
+| Publish them | 4.9 to 14.3 s | 5.0 to 21.4 s |
+| First `stat` of each after that, which checks its mark (two runs) | 6.0 and 6.7 s | 10.6 and 10.8 s |
+| Second `stat` (two runs) | 6.3 s | 5.8 and 6.4 s |
+| First write to each of 1,000 existing files (four runs) | 1.2 to 1.6 s | 1.5 to 1.9 s |
+
 ## What remains
 
 - A job that does not publish a path gets no acknowledgement, so its whiteouts and its own versions stay.

@@ -169,3 +169,13 @@ func TestResumePublishesOnlyWhatTheRolledBackRunHasChanged(t *testing.T) {
 	j.publish(Publication{IsFinal: true})
 	ExpectEqual(t, "the files", listFileContents(t, j.WorkingDirectory), "edited:user removed:raw rewritten:raw run/product:raw")
 }
+
+func TestResumeDoesNotReviveAConsumedDirectory(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	j.mounts[0].RunScript(t, "mkdir -p outbox/deep; echo raw | tee outbox/first outbox/deep/first")
+	j.runOnHostAfterPublication("rm -r outbox")
+	j.resumeAfterOutput("mkdir outbox; echo undone >outbox/undone", "true")
+	ExpectEqual(t, "the job's view", j.mounts[0].RunScript(t, "ls; mkdir outbox; echo raw >outbox/second"), "")
+	j.publish(Publication{IsFinal: true})
+	ExpectEqual(t, "the files", listFileContents(t, j.WorkingDirectory), "outbox/second:raw")
+}

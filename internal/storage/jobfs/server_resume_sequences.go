@@ -114,8 +114,13 @@ func (r renumbering) visitDirectory(jobPath string, directory, later *Inode) {
 		case entry.isBase:
 		case node.Children != nil && isSameEntry && !isUnwritten:
 			r.visitDirectory(entryPath, node, laterEntry.Child)
-		case node.Children != nil && laterEntry == nil && len(r.supersededTimes[entryPath]) > 0:
+		case node.Children != nil && !isSameEntry && len(r.supersededTimes[entryPath]) > 0:
 			r.visitDirectory(entryPath, node, nil)
+			// What the rolled-back run has created at the path must not pass for this directory.
+			if laterEntry != nil && !slices.ContainsFunc(node.appendJobInodes(nil), func(inner *Inode) bool { return inner.Children == nil }) {
+				r.returnToBase(entry)
+				r.dropBaseLink(entry)
+			}
 		case node.Children == nil && !node.closeState.isOpen && len(node.getSharing().locks) == 0 && slices.Contains(r.supersededTimes[entryPath], node.modificationTime) && !isSameEntry:
 			r.supersedeEntry(entry)
 		case sequence > r.tree.publishedSequence && node.Children == nil:
