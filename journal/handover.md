@@ -44,9 +44,9 @@ Three alternating runs of 2566f39d and of this design, on tmpfs and four cores o
 |---|---|---|
 | Create 10,000 files | 10.1 to 11.6 s | 9.2 to 10.6 s |
 | Publish them | 4.9 to 14.3 s | 5.0 to 21.4 s |
-| First `stat` of each after that, which checks its mark (two runs) | 6.0 and 6.7 s | 10.6 and 10.8 s |
-| Second `stat` (two runs) | 6.3 s | 5.8 and 6.4 s |
-| First write to each of 1,000 existing files (four runs) | 1.2 to 1.6 s | 1.5 to 1.9 s |
+| First `stat` of each after that, which checks its mark | 3.5 to 6.7 s | 10.6 to 14.6 s |
+| Second `stat` | 3.8 to 6.3 s | 5.8 to 9.6 s |
+| First write to each of 1,000 existing files (six runs) | 1.2 to 1.8 s | 1.0 to 2.3 s |
 
 ## What remains
 
