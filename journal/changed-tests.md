@@ -218,3 +218,24 @@ The test now writes 38.9 MB, of which at least 22 MB are saved wherever a save b
 | The throttle's end-to-end test | Waits up to 2 minutes for idle CPUs before it skips | The same assertions |
 | `TestMPI`, from start to exit | Each rank gets up to 38 ms of CPU time between two moves, and 500 moves fail | Stricter: the pause no longer grows |
 | `leads/batch-rename-gets-eintr`, `leads/sigchld-handler-interrupts-dlopen` | In every 11th call, the handler sets the timer again twice | Stricter: a second signal within one call is back |
+
+## Review of the changes since 2566f39d (2027-01-10)
+
+A reader who wrote none of them (model-labelled) compared each changed or deleted test at 735a957b with 2566f39d, and ran none of these tests.
+
+| Test | Verdict |
+|---|---|
+| `campaign/held-after-replica-loss` | **Looser in CI**, which no longer bounds the hold on a real cluster. The wait for the commit grew from 70 to 120 s. Stricter on an idle machine |
+| `checkpoints/crash-in-save-blocks-checkpoints` | Stricter in its attempts. **Looser in its faults**: the victim is never the coordinator's host |
+| `TestReplacementOfAReplicaHasTheRequestedSpace`, deleted | **Looser**: `TestReplacementsShareTheRoomOfADisk` has no boundary of one byte, and never grants an optional replacement. The next plan now keeps the replacement, by design |
+| `coordinator/testdata/slow_replica` | Four more cases. **Looser in one**: no case has a plan that names the writer as its own replica host |
+| `TestDestinationEqualsMemoryAfterRandomMigrations` | **Looser**, though its text is unchanged: the product refuses its collapses after the first capture, and the fixture's freeze now stops its concurrent writer |
+| `memory`'s `TestBrokenBuildsAreCaught`, `TestBrokenFastPathsAreCaught` | The first is stricter: one build for each defect, and a wrong page is required. **Looser in one defect each**: a direct test catches it, so nothing shows that the random test would |
+| `TestBrokenBuilds`: "commit without fsync", "huge page moved in part" | **Looser**: both defects are larger, so the former, smaller ones need not be caught. The unmodified build meets a harsher power loss |
+| `scripts/checkskips` | **One more skip**, of the new `TestCollapseGivesHugePagesBeforeTheFirstSnapshot`. No emulated machine runs it, so CI can pass without it |
+| `coordinator/testdata/liveness`, `TestFailedSaveIsAttributedToTheReplica`, `TestEnvironmentOmitsOnlyWhatIsWrongInAVM` | As strict, for the changed behavior, which each asserts exactly or leaves to a new test |
+| The other scenarios of `TestBrokenBuilds`, `TestMPI`, the throttle's test, `TestStdinWaitStartsAgainAfterWorkOrAClient`, `testdata/ending`, the store's crash recorder, the reproducers' runner | As strict. The runner now puts two scripts on each set of CPUs |
+| `campaign/fatal-signal-saved-in-hold`, `checkpoints/moved-files-need-source`, the two `leads` with timers, the fault checker's products, `testdata/unpaused`, `TestOpenFileIsPublishedOnlyFromALateCut`, `TestChangesUnderBothNamesOfADirectoryFailTheJob`, `TestSchedules`, the list of releases | Stricter |
+| `leads/paused-agent-lets-masked-program-run` | Stricter: it must pass |
+
+The remaining changes add tests, or follow a new name or signature.
