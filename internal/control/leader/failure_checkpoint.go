@@ -54,4 +54,7 @@ func checkResumptionBeforeFailure(j *job, request *gangpb.UpdateJobRequest) erro
 func (j *job) revertToPreFailureCheckpoint() {
 	j.PreOomCheckpoint.Id = j.GetCheckpoint().GetId()
 	j.Checkpoint, j.PreOomCheckpoint, j.PreStallCheckpoint = j.GetPreOomCheckpoint(), nil, nil
+	if spec := j.GetSpec(); j.GetCheckpoint().GetTimeAccount().GetUnpausedTime() < spec.GetTimeLimit().AsDuration()-spec.GetWarningSignal().GetLeadTime().AsDuration() {
+		j.record.IsWarned = false // Only the discarded checkpoints include the warning signal.
+	}
 }
