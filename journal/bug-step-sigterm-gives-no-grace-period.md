@@ -8,4 +8,4 @@ Fix: both get a notice first.
 
 Test: `test/regression/workflows/step-sigterm-gives-no-grace-period`.
 
-Cost: a launcher that still waits for slots exits at that signal.
+Cost: none.

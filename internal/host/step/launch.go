@@ -45,6 +45,7 @@ func runLauncher(allocation Allocation, name string, dialect launcher.Dialect, a
 		}
 		signal.Notify(signals, getNotice(number))
 	}
+	signal.Notify(signals, taskTerminationNotice)
 	directory, err := os.Getwd()
 	if err != nil {
 		return 1, fmt.Errorf("get the working directory: %w", err)
@@ -91,7 +92,7 @@ func (l *launch) run(dialect launcher.Dialect, arguments []string) (exitCode int
 	for isGranted := false; !isGranted; {
 		select {
 		case received := <-l.signals:
-			if number, _ := decodeNotice(received.(syscall.Signal)); !l.ignoredSignals[number] {
+			if number, _ := decodeNotice(received.(syscall.Signal)); !l.ignoredSignals[number] && received != taskTerminationNotice {
 				return signalExitCodeBase + int(number), nil
 			}
 		case err := <-granted:

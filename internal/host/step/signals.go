@@ -23,12 +23,18 @@ var forwardedSignals = []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.
 // firstNotice stands for the first of forwardedSignals, and the following signals for the others. Go ignores them by default.
 const firstNotice syscall.Signal = 56
 
+// taskTerminationNotice stands for a SIGTERM that only running tasks get. A launcher that waits for slots ignores it.
+const taskTerminationNotice = firstNotice - 1
+
 func getNotice(signal syscall.Signal) syscall.Signal {
 	return firstNotice + syscall.Signal(slices.Index(forwardedSignals, signal))
 }
 
 // decodeNotice returns the signal that received stands for.
 func decodeNotice(received syscall.Signal) (signal syscall.Signal, isNotice bool) {
+	if received == taskTerminationNotice {
+		return syscall.SIGTERM, true
+	}
 	if index := int(received - firstNotice); index >= 0 && index < len(forwardedSignals) {
 		return forwardedSignals[index], true
 	}
@@ -78,7 +84,7 @@ func AnnounceTermination(serverPID int) {
 	for _, script := range ListSlotProcesses(serverPID).Script {
 		for _, pid := range proctree.ListTree(script) {
 			if isLauncher(pid) {
-				_ = unix.Kill(pid, getNotice(syscall.SIGTERM))
+				_ = unix.Kill(pid, taskTerminationNotice)
 			}
 		}
 	}
