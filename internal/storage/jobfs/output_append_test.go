@@ -129,6 +129,17 @@ func TestRotatedListGetsOnlyNewLines(t *testing.T) {
 	}
 }
 
+func TestAppendUnderAFilesNewNameKeepsTheEarlierOnes(t *testing.T) {
+	for _, line := range []string{"1", "2"} {
+		base := CreateFiles(t.TempDir(), map[string]string{"current": "0\n"})
+		j := StartLiveJob(t, base)
+		j.runAndWriteOutput(t, "echo 1 >>current", false)
+		RunOnHost(base, "mv current archived")
+		j.runAndWriteOutput(t, "echo "+line+" >>archived", true)
+		ExpectTree(t, base, map[string]string{"archived": fmt.Sprintf(`644 "0\n1\n%s\n"`, line)})
+	}
+}
+
 func TestAppendedFilesAppearWholeAndInOrder(t *testing.T) {
 	j := startPublishingJob(t, map[string]string{"list": ""}, PublishedPaths{All: true})
 	j.mounts[0].RunScript(t, "head -c 3M /dev/urandom >>product; echo 1 >other; echo product >>list")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,11 +17,11 @@ import (
 
 const (
 	appendAttributePrefix = "user.gang.append."
-	maxAppendRecordBytes  = 192
+	maxAppendRecordBytes  = 256
 	// appendRecordLifetime is the age at which another job's record may make room for a new one.
 	appendRecordLifetime = 30 * 24 * time.Hour
-	appendRecordFormat   = "%x %x %x %x %x %x %x %t %x %x %x"
-	// unknownSyncedLength is the syncedLength in the records of earlier releases, which lack that last field.
+	appendRecordFormat   = "%x %x %x %x %x %x %x %t %x %x %x %x"
+	// unknownSyncedLength is the syncedLength in the records of earlier releases, which lack the last two fields.
 	unknownSyncedLength = -1
 )
 
@@ -36,16 +37,19 @@ type appendRecord struct {
 	syncedLength int64
 	// tailStart is the Entry.TailStart of the tail. previousHash is that of the whole tail before it.
 	tailStart, previousHash uint64
+	// pathHash is that of the job path to which the tail belongs, or 0 if it is unknown.
+	pathHash uint64
 }
 
 func parseAppendRecord(text string) (r appendRecord, isValid bool) {
-	_, err := fmt.Sscanf(fmt.Sprint(text, " ", unknownSyncedLength), appendRecordFormat,
-		&r.inode, &r.unixTime, &r.runStart, &r.runLength, &r.runOffset, &r.startHash, &r.endHash, &r.isComplete, &r.tailStart, &r.previousHash, &r.syncedLength)
+	_, err := fmt.Sscanf(fmt.Sprintf("%s %d 0", text, unknownSyncedLength), appendRecordFormat,
+		&r.inode, &r.unixTime, &r.runStart, &r.runLength, &r.runOffset, &r.startHash, &r.endHash, &r.isComplete, &r.tailStart, &r.previousHash, &r.syncedLength, &r.pathHash)
 	return r, err == nil && min(r.runStart, r.runLength, r.runOffset) >= 0
 }
 
-func (r appendRecord) formatText() string {
-	return fmt.Sprintf(appendRecordFormat, r.inode, time.Now().Unix(), r.runStart, r.runLength, r.runOffset, r.startHash, r.endHash, r.isComplete, r.tailStart, r.previousHash, r.syncedLength)
+func (t appendTarget) formatRecord(r appendRecord) string {
+	return fmt.Sprintf(appendRecordFormat, r.inode, time.Now().Unix(), r.runStart, r.runLength, r.runOffset, r.startHash, r.endHash, r.isComplete, r.tailStart, r.previousHash, r.syncedLength,
+		xxh3.HashString(getJobPath(t.localPath)))
 }
 
 // getDoneLength returns the length of the part of the tail that a complete record covers.
@@ -75,7 +79,18 @@ func (t appendTarget) loadRecord(inode uint64) (appendRecord, bool) {
 	}
 	value, _ := t.root.getAttribute(t.localPath, t.getAttributeName(), maxAppendRecordBytes)
 	record, isValid := parseAppendRecord(string(value))
-	return record, isValid
+	// The attribute follows a file that someone renames, and what the job appends under the new name is another tail.
+	isOwnPath := func(jobPath string) bool { return xxh3.HashString(jobPath) == record.pathHash }
+	if !isValid || record.pathHash != 0 && !slices.ContainsFunc(t.listAliases(), isOwnPath) {
+		return appendRecord{}, false
+	}
+	return record, true
+}
+
+// listAliases returns the job paths that the file has had through the directory moves that the job has followed, also in rolled-back runs.
+func (t appendTarget) listAliases() []string {
+	moves, jobPath := t.changes.DirectoryMoves, getJobPath(t.localPath)
+	return slices.Concat(dirformat.ListFormerPaths(moves, jobPath), dirformat.ListLaterPaths(moves, jobPath))
 }
 
 // setRecordAttribute reports whether it has stored r as an extended attribute, which is not synced yet.
@@ -84,7 +99,7 @@ func (t appendTarget) setRecordAttribute(r appendRecord) bool {
 		return false
 	}
 	setAttribute := func() bool {
-		return unix.Fsetxattr(int(t.file.Fd()), t.getAttributeName(), []byte(r.formatText()), 0) == nil
+		return unix.Fsetxattr(int(t.file.Fd()), t.getAttributeName(), []byte(t.formatRecord(r)), 0) == nil
 	}
 	return setAttribute() || t.removeExpiredRecords() && setAttribute()
 }
@@ -97,7 +112,7 @@ func (t appendTarget) saveRecord(r appendRecord) error {
 	if err != nil {
 		return err
 	}
-	if err := t.root.Symlink(r.formatText(), temporaryPath); err != nil {
+	if err := t.root.Symlink(t.formatRecord(r), temporaryPath); err != nil {
 		return err
 	}
 	if err := t.root.Rename(temporaryPath, t.getLinkPath()); err != nil {
