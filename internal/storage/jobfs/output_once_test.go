@@ -115,6 +115,24 @@ func TestBlockedPublicationAppliesOnlyTheEarlierRemovals(t *testing.T) {
 	ExpectTree(t, j.WorkingDirectory, map[string]string{"later": `644 "2"`})
 }
 
+func TestManyWithheldRemovalsBringBackNoConsumedFile(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	RunOnHost(j.WorkingDirectory, "mkdir run; touch $(seq -f run/%0200g 30)")
+	j.runAndPublish("echo 1 >run/product")
+	var descriptors []int
+	for index := range 30 {
+		j.mounts[0].RunScript(t, fmt.Sprintf("mv run/%0200d run/%d", index+1, index))
+		descriptors = append(descriptors, j.openAndWrite(fmt.Sprint("run/", index), 0, "open"))
+	}
+	j.expectPublished("")
+	for _, descriptor := range descriptors {
+		Check(unix.Close(descriptor))
+	}
+	RunOnHost(j.WorkingDirectory, "rm run/product")
+	j.publish(Publication{IsFinal: true})
+	ExpectEqual(t, "the consumed product and the number of paths", fmt.Sprint(j.readPublished("run/product"), " ", len(describeTree(j.WorkingDirectory))), "absent 31")
+}
+
 func TestPublishedModesAreNotSetAgain(t *testing.T) {
 	j := startPublishingJob(t, map[string]string{"input/file": "1"}, PublishedPaths{All: true})
 	readModes := func() (modes string) {

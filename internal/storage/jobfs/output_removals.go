@@ -149,7 +149,8 @@ func (r removedNames) omitRemovals(changes *transfer.Listing, planned []*planned
 		return ""
 	})
 	for _, removal := range slices.Concat(changes.Removals, changes.OutputRemovals) {
-		if name := string(removal.Path); !removal.IsOmitted && isDeferred(name, r.whiteouts[name].GetSequence()) && !isPathNeeded(name) {
+		if name := string(removal.Path); isDeferred(name, r.whiteouts[name].GetSequence()) && !isPathNeeded(name) {
+			// The published sequence stays below it, so it need not be reported as unwritten.
 			removal.IsOmitted, removal.RenamedPath = true, nil
 		}
 	}

@@ -325,10 +325,11 @@ func (v UnwrittenVersions) contains(jobPath string, sequence uint64) bool {
 	return sequence <= v.Sequence && dirformat.IsCovered(v.Paths, jobPath)
 }
 
-// overlaps is contains for jobPath or any path below it.
+// overlaps reports whether the removal with sequence may be missing at jobPath, above it or below it.
 func (v UnwrittenVersions) overlaps(jobPath string, sequence uint64) bool {
-	return v.contains(jobPath, sequence) ||
-		sequence <= v.Sequence && slices.ContainsFunc(v.Paths, func(unwritten []byte) bool { return isAtOrBelow(string(unwritten), jobPath) })
+	removalPath := dirformat.GetRemovalPath(jobPath)
+	return v.contains(removalPath, sequence) ||
+		sequence <= v.Sequence && slices.ContainsFunc(v.Paths, func(unwritten []byte) bool { return isAtOrBelow(string(unwritten), removalPath) })
 }
 
 // RecordPublication takes the Sequence of the job's newest PublicationResult, and what any publication may not have written at its path.

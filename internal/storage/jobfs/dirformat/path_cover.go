@@ -8,14 +8,29 @@ import (
 // maxCoverBytes bounds the paths of a cover, which is part of a job's record.
 const maxCoverBytes = 4096
 
-// CoverPaths returns a short, sorted list of job paths such that each of jobPaths is at or below one of them. It shortens the deepest paths until the list fits.
+// removalPrefix begins the paths of a cover that stand for removals, so that they cover no file. No job has that name.
+const removalPrefix = RecordPrefix + "removals"
+
+// GetRemovalPath returns what stands for the removal of jobPath in a cover.
+func GetRemovalPath(jobPath string) string { return removalPrefix + "/" + jobPath }
+
+// CoverPaths returns a short, sorted list of job paths such that each of jobPaths is at or below one of them. It shortens the deepest paths
+// until the list fits, and those of removals first.
 func CoverPaths(jobPaths [][]byte) [][]byte {
 	for jobPaths = slices.Clone(jobPaths); ; {
 		slices.SortFunc(jobPaths, bytes.Compare)
 		jobPaths = slices.CompactFunc(jobPaths, bytes.Equal)
+		isRemoval := func(jobPath []byte) bool { return bytes.HasPrefix(jobPath, []byte(GetRemovalPath(""))) }
+		hasRemovals := slices.ContainsFunc(jobPaths, isRemoval)
+		getDepth := func(jobPath []byte) int {
+			if hasRemovals && !isRemoval(jobPath) {
+				return 0
+			}
+			return bytes.Count(jobPath, []byte("/"))
+		}
 		byteCount, maxDepth := 0, 0
 		for _, jobPath := range jobPaths {
-			byteCount, maxDepth = byteCount+len(jobPath)+1, max(maxDepth, bytes.Count(jobPath, []byte("/")))
+			byteCount, maxDepth = byteCount+len(jobPath)+1, max(maxDepth, getDepth(jobPath))
 		}
 		if byteCount <= maxCoverBytes {
 			return jobPaths
@@ -23,7 +38,7 @@ func CoverPaths(jobPaths [][]byte) [][]byte {
 			return [][]byte{[]byte(".")}
 		}
 		for index, jobPath := range jobPaths {
-			if bytes.Count(jobPath, []byte("/")) == maxDepth {
+			if getDepth(jobPath) == maxDepth {
 				jobPaths[index] = jobPath[:bytes.LastIndexByte(jobPath, '/')]
 			}
 		}

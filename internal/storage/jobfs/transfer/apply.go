@@ -307,10 +307,18 @@ func (a *applier) applyStream() error {
 	return a.applyUpdates()
 }
 
-// addUnwrittenPath takes the local path of the listing, not a diverted one.
-func (a *applier) addUnwrittenPath(localPath string) {
+// getListedJobPath takes the local path of the listing, not a diverted one.
+func getListedJobPath(localPath string) string {
 	jobPath, _ := dirformat.ReplacePathPrefix(getJobPath(localPath), outsideDirectory, dirformat.RootsDirectory)
-	a.summary.UnwrittenPaths = append(a.summary.UnwrittenPaths, []byte(jobPath))
+	return jobPath
+}
+
+func (a *applier) addUnwrittenPath(localPath string) {
+	a.summary.UnwrittenPaths = append(a.summary.UnwrittenPaths, []byte(getListedJobPath(localPath)))
+}
+
+func (a *applier) addUnwrittenRemoval(localPath string) {
+	a.summary.UnwrittenPaths = append(a.summary.UnwrittenPaths, []byte(dirformat.GetRemovalPath(getListedJobPath(localPath))))
 }
 
 // addWarning reports a change of the job that was not applied at its path.

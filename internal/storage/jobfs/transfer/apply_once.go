@@ -88,7 +88,7 @@ func (a *applier) dropOmittedChanges() {
 	isOmitted := func(entry *jobfspb.Entry, key uint64) bool {
 		if name := string(entry.Path); entry.IsOmitted {
 			if a.isOmittedPath[name] = true; len(entry.RenamedPath) > 0 && !a.record.appliedChanges[key] {
-				a.addUnwrittenPath(name)
+				a.addUnwrittenRemoval(name)
 			}
 		}
 		return entry.IsOmitted

@@ -174,7 +174,7 @@ func (a *applier) completeOutputRemovals() {
 // refuseRemoval reports that the version that the job removed is still at localPath.
 func (a *applier) refuseRemoval(localPath, format string) {
 	a.addWarning(fmt.Sprintf(format, localPath))
-	a.addUnwrittenPath(localPath)
+	a.addUnwrittenRemoval(localPath)
 }
 
 func (a *applier) applyRemoval(candidate removal) error {

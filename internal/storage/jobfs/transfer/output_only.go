@@ -78,7 +78,7 @@ func (a *applier) dropProtectedRemovals() {
 		if !a.isProtectedInput(input) && (!a.isInOutputOnlyDirectory(name) || !a.hasProtectedBeginning(name, a.statWithoutLinks(name))) {
 			return false
 		}
-		a.addUnwrittenPath(name)
+		a.addUnwrittenRemoval(name)
 		if directory := FindOutputOnlyDirectory(a.options.OutputOnlyPaths, name); !isReported[directory] {
 			isReported[directory] = true
 			a.appendWarning(fmt.Sprintf("kept the existing files that the job removed from the output-only directory %q, such as %q", directory, name))
