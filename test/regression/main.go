@@ -3,9 +3,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,6 +61,10 @@ func listScripts(directory, pattern string, selectsIdleMachine bool) (names []st
 	if len(names) == 0 {
 		return nil, fmt.Errorf("no script in %s matches %q", directory, pattern)
 	}
+	// Scripts of one area load the same resource, such as the disk, so a fixed order that mixes the areas keeps them apart.
+	slices.SortFunc(names, func(a, b string) int {
+		return cmp.Compare(crc32.ChecksumIEEE([]byte(a)), crc32.ChecksumIEEE([]byte(b)))
+	})
 	return names, nil
 }
 
