@@ -59,6 +59,7 @@ dispatch_call:
 
 intercept CALL_INITIALIZE, Init, Init_thread
 intercept CALL_SESSION, Session_init
+intercept CALL_WAITING, Session_finalize
 intercept CALL_FINALIZE, Finalize
 intercept CALL_SPAWN, Comm_spawn, Comm_spawn_multiple
 

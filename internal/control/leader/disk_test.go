@@ -290,6 +290,16 @@ func TestReplacementsShareTheRoomOfADisk(t *testing.T) {
 		h.check(err)
 		return plan.GetReplacements()
 	}
+	h.setDiskBytes(small, imageBytes-1)
+	if actual := replace(false); !slices.Equal(actual, []string{"", ""}) {
+		t.Errorf("the replacements are %q, expected none on a disk that lacks one byte", actual)
+	}
+	h, job, small = runBesideSmallDisk(t)
+	h.setDiskBytes(small, 4*imageBytes)
+	if actual := replace(true); actual[0] != small {
+		t.Errorf("the optional replacements are %q, expected %s first on a disk with room", actual, small)
+	}
+	h, job, small = runBesideSmallDisk(t)
 	h.setDiskBytes(small, imageBytes)
 	if actual := replace(true); !slices.Equal(actual, []string{"", ""}) || h.getJob(job.GetId()).GetReason() != "" {
 		t.Errorf("the optional replacements are %q, expected none without room for the changes, and no reason", actual)
