@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one decision: the problem, the options with their figures, and what failed. A file describes the product at the time of that decision;
-[docs/](../README.md#documentation) describes today's. P1 to P4 are [the four promises](../docs/guarantees.md). The releases are 31b3b2c, 2bbe24b and b55ae3e.
+[docs/](../README.md#documentation) describes today's. P1 to P4 are [the four promises](../docs/guarantees.md). The releases are 31b3b2c, 2bbe24b, b55ae3e and 2566f39d.
 "Model-labelled" marks a finding or verdict of a language model.
 
 ## Checkpoints and restarts
@@ -19,6 +19,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [rollback](rollback.md): Where a restart's time goes
 - [fast-loads](fast-loads.md): Restoring memory at the rate of the link or disk
 - [recovery-time](recovery-time.md): The worst case of a recovery
+- [unseen-writes](unseen-writes.md): How a page can change without the tracker seeing it
 
 ## Storage and transfers
 
@@ -28,6 +29,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [save-rate](save-rate.md): Why saves left the link idle
 - [slow-replicas](slow-replicas.md): A slow path to a replica host
 - [save-cost](save-cost.md): The CPU time of a save
+- [disk-account](disk-account.md): One account of disk bytes
+- [replica-replacement](replica-replacement.md): A replica's fault concerns one image
 
 ## Stragglers and moves
 
@@ -97,6 +100,11 @@ Each file records one decision: the problem, the options with their figures, and
 - [client-write-back-and-streams](client-write-back-and-streams.md): What the client may overwrite, print and cancel
 - [live-output](live-output.md): Printing each line once
 - [redirected-output](redirected-output.md): Replayed lines in a file or a pipe
+- [explicit-changes](explicit-changes.md): A transfer applies only explicit changes
+- [interrupted-publications](interrupted-publications.md): A publication through a crash of its writer
+- [handover](handover.md): A published path belongs to the host again
+- [lost-files](lost-files.md): Open files that lose their name
+- [locked-updates](locked-updates.md): Updates under a lock
 
 ## Jobs and the queue
 
@@ -114,6 +122,9 @@ Each file records one decision: the problem, the options with their figures, and
 - [last-checkpoints-and-messages](last-checkpoints-and-messages.md): The checkpoint before a failed task, and a job's last messages
 - [resuming-ended-jobs](resuming-ended-jobs.md): Resuming after a failure, a cancellation or a time limit
 - [causes](causes.md): Typed causes, and full disks
+- [ended-jobs](ended-jobs.md): One definition of an ended job
+- [one-clock-of-running-time](one-clock-of-running-time.md): Which timers count running time
+- [signals-in-job-scripts](signals-in-job-scripts.md): Signals reach each process once
 
 ## Managers and failures
 
