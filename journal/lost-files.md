@@ -25,7 +25,8 @@ The first change examines the old name even if nothing has looked it up. Otherwi
 A resume is another cause: the rolled-back output has replaced the open file. So the server now restores the originals before it reopens files, into the same inodes.
 
 Clients cache a directory's entries, and confirm only those of base files on the host. Once a lost file is copied, a cached old name would have led to it again.
-So the loss of an open file recalls the leases on its directory.
+So the loss of an open file recalls the leases on it and on its directory. Linking it again recalls those on the version that it displaces: the first fix did not, and
+`TestRandomRacesLoseNoRecord` now and then read the host's file after the write, and lost a record. `TestLostFileTakesItsNameFromACachedVersion` shows that directly.
 
 **Cost.** One more examination of the base at the first change of an open file, and a search only for a lost one. A file that the user removes comes back if the job writes to it
 for the first time afterwards, as it already did without a lookup in between.

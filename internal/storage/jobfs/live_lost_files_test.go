@@ -129,3 +129,15 @@ func TestResumeRestoresTheOriginalIntoTheOpenFile(t *testing.T) {
 		})
 	}
 }
+
+func TestLostFileTakesItsNameFromACachedVersion(t *testing.T) {
+	base := CreateFiles(t.TempDir(), map[string]string{"levels": "old\n"})
+	j := StartLiveJob(t, base)
+	first, second := j.Mount(0, 0), j.Mount(1, 1)
+	descriptor := first.open("levels", unix.O_WRONLY|unix.O_APPEND)
+	RunOnHost(base, "sed -i s/old/other/ levels")
+	ExpectEqual(t, "the views before the write", first.ReadText("levels")+second.ReadText("levels"), "other\nother\n")
+	Must(unix.Write(descriptor, []byte("new\n")))
+	Check(unix.Close(descriptor))
+	ExpectEqual(t, "the views after it", first.ReadText("levels")+second.ReadText("levels"), "old\nnew\nold\nnew\n")
+}

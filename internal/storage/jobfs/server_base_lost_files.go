@@ -34,7 +34,9 @@ func (s *Server) removeBaseFileLink(entry *Link) {
 	}
 	if node.isOpen() {
 		// A client that has cached the entry would otherwise use it once the inode has another name.
-		recallLeases(entry.Parent, func(*session, heldLease) bool { return true })
+		for _, cached := range []*Inode{entry.Parent, node} {
+			recallLeases(cached, func(*session, heldLease) bool { return true })
+		}
 	}
 	s.tree.removeBaseLink(entry)
 }
@@ -110,7 +112,11 @@ func (s *Server) requireName(c *call, node *Inode) error {
 	existing := parent.Children.ByName[name]
 	// The job may have written or removed another version at the path.
 	isFree := existing == nil && parent.Children.Whiteouts[name] == nil || existing != nil && existing.isBase && existing.Child.Children == nil
-	if err := prepareChange(c, parent, node); err != nil {
+	changed := []*Inode{parent, node}
+	if existing != nil {
+		changed = append(changed, existing.Child) // A lease on a file keeps its name cached, and the host still has that file.
+	}
+	if err := prepareChange(c, changed...); err != nil {
 		return err
 	}
 	if hasPath && isFree {
