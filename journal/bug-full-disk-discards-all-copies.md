@@ -6,6 +6,6 @@ Cause: Any replica's error failed the step, and the abort released the pins of a
 
 Fix: The writer keeps its image, and the coordinator [replaces that one replica host](replica-replacement.md). The same job sends 714 MiB, and no cut is aborted.
 
-Test: test/regression/limits/full-disk-discards-all-copies, the coordinator's `testdata/failed_replica`, `TestSaveOutlastsFailedReplicaHosts`, and the simulation's `replica_scenarios_test.go`. The original script required an aborted cut as proof of its trigger. It now requires a redirection and no abort, with the same bound on the traffic.
+Test: test/regression/limits/full-disk-discards-all-copies, the coordinator's `testdata/failed_replica`, `TestSaveOutlastsFailedReplicaHosts`, and the simulation's `replica_scenarios_test.go`. The original script required an aborted cut as proof of its trigger. It now requires a redirection and no abort, with [a wider bound on the traffic](open-bugs.md#state-of-the-reproducers-of-2566f39d).
 
 Cost: Each report lists the host's unfinished images, at about 20 bytes each.
