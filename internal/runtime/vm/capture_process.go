@@ -55,7 +55,9 @@ func (c *capture) checkResourceSharing(p *capturedProcess) error {
 // captureProcess saves the attributes, threads, signals and timers of a process.
 func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err error) {
 	p.saved.IsStopped, p.saved.HasPendingContinue = p.threads[0].IsGroupStopped, p.hasPendingContinue
-	if _, isMember := c.vm.findMemberIndex(p.saved); p.saved.IsStopped && (isMember || p.pid == c.vm.pid) && !c.vm.isStopRequested.Load() {
+	_, isMember := c.vm.findMemberIndex(p.saved)
+	isMain := isMember || p.pid == c.vm.pid
+	if p.saved.IsStopped && isMain && !c.vm.isStopRequested.Load() {
 		// Whoever sent the signal is outside the VM, and would not continue a restored copy.
 		return newExternalError("a main process that a signal has stopped")
 	}
@@ -81,6 +83,8 @@ func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err e
 	if err := p.captureSignalsAndTimers(); err != nil {
 		return err
 	}
+	// A stop of a main process comes from outside the VM, as above.
+	p.saved.HasPendingStop = !isMain && slices.ContainsFunc(p.threads, func(thread *ptrace.Thread) bool { return thread.HasStopPending })
 	return p.captureTimerClocks()
 }
 

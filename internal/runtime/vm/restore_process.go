@@ -151,6 +151,7 @@ func (r *Restoration) restoreSignalsAndThreads(p *restorer) error {
 		}
 	}
 	p.hasPendingContinue = p.saved.HasPendingContinue
+	p.threads[0].HasStopPending = p.threads[0].HasStopPending || p.saved.HasPendingStop
 	return nil
 }
 

@@ -210,7 +210,7 @@ func (t *Thread) deferSignal() error {
 	if signal := t.event.StopSignal(); signal != unix.SIGSTOP {
 		return fmt.Errorf("thread %d received signal %d during an injected system call", t.TID, signal)
 	}
-	t.hasStopPending = t.hasStopPending || !t.isStoppedForHoldSignal()
+	t.HasStopPending = t.HasStopPending || !t.isStoppedForHoldSignal()
 	return nil
 }
 

@@ -31,7 +31,7 @@ type Thread struct {
 	isHeld         bool
 	hasExited      bool
 	diesWithTracer bool // PTRACE_O_EXITKILL applies
-	hasStopPending bool // SIGSTOP is sent when the thread resumes
+	HasStopPending bool // SIGSTOP is sent when the thread resumes
 	isRequested    bool // the caller of Seize handles its next stop
 	isSupervised   bool
 	isResuming     bool // its next stop is the one that Resume has requested
@@ -150,8 +150,8 @@ func (t *Thread) Resume(vdso VDSO) error {
 func (t *Thread) reinstateState(registers unix.PtraceRegs) error {
 	t.isHeld, t.hasEvent = false, false
 	err := errors.Join(t.setRegisters(registers), t.setSignalMask(t.SignalMask))
-	if err == nil && t.hasStopPending {
-		err, t.hasStopPending = unix.Kill(t.TID, unix.SIGSTOP), false
+	if err == nil && t.HasStopPending {
+		err, t.HasStopPending = unix.Kill(t.TID, unix.SIGSTOP), false
 	}
 	if err == nil && t.isSupervised {
 		err, t.diesWithTracer = unix.PtraceSetOptions(t.TID, supervisionOptions), false

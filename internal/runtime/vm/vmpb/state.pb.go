@@ -436,6 +436,8 @@ type Process struct {
 	HasUnreportedContinuation bool  `protobuf:"varint,204,opt,name=has_unreported_continuation,json=hasUnreportedContinuation,proto3" json:"has_unreported_continuation,omitempty"`
 	// SIGCONT is pending. Injected system calls discard it, so pending_signals lacks it.
 	HasPendingContinue bool `protobuf:"varint,205,opt,name=has_pending_continue,json=hasPendingContinue,proto3" json:"has_pending_continue,omitempty"`
+	// SIGSTOP is pending. No mask keeps it from interrupting an injected system call, so pending_signals lacks it.
+	HasPendingStop bool `protobuf:"varint,206,opt,name=has_pending_stop,json=hasPendingStop,proto3" json:"has_pending_stop,omitempty"`
 	// The process runs in its parent's address space, and has no region, mappings or executable.
 	SharesMemory  bool `protobuf:"varint,260,opt,name=shares_memory,json=sharesMemory,proto3" json:"shares_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -769,6 +771,13 @@ func (x *Process) GetHasUnreportedContinuation() bool {
 func (x *Process) GetHasPendingContinue() bool {
 	if x != nil {
 		return x.HasPendingContinue
+	}
+	return false
+}
+
+func (x *Process) GetHasPendingStop() bool {
+	if x != nil {
+		return x.HasPendingStop
 	}
 	return false
 }
@@ -3390,7 +3399,7 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"\fis_migration\x18\xc8\x01 \x01(\bR\visMigration\x1a`\n" +
 	"\x18NamespaceIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.gang.vm.v1.FileIdentityR\x05value:\x028\x01\"\xf5\x0f\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.gang.vm.v1.FileIdentityR\x05value:\x028\x01\"\xa0\x10\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
@@ -3444,7 +3453,8 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"\vstop_signal\x18\xcb\x01 \x01(\x05R\n" +
 	"stopSignal\x12?\n" +
 	"\x1bhas_unreported_continuation\x18\xcc\x01 \x01(\bR\x19hasUnreportedContinuation\x121\n" +
-	"\x14has_pending_continue\x18\xcd\x01 \x01(\bR\x12hasPendingContinue\x12$\n" +
+	"\x14has_pending_continue\x18\xcd\x01 \x01(\bR\x12hasPendingContinue\x12)\n" +
+	"\x10has_pending_stop\x18\xce\x01 \x01(\bR\x0ehasPendingStop\x12$\n" +
 	"\rshares_memory\x18\x84\x02 \x01(\bR\fsharesMemory\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
