@@ -34,7 +34,8 @@ type JobCall struct {
 	//	*JobCall_Kill
 	//	*JobCall_Signal
 	Kind isJobCall_Kind `protobuf_oneof:"kind"`
-	// For cancel, kill and signal. A repeated call with the same value changes nothing.
+	// For cancel, kill and signal. A repeated call with the same value changes nothing. For list, it is the ChildJob.request_id
+	// of a job whose result is listed even if the job has been removed.
 	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -92,6 +92,8 @@ type Snapshot struct {
 	LastJobNumber uint64           `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
 	Limits        []*gangpb.Limits `protobuf:"bytes,340,rep,name=limits" json:"limits,omitempty"`
 	UsageRecords  []*UsageRecord   `protobuf:"bytes,341,rep,name=usage_records,json=usageRecords" json:"usage_records,omitempty"`
+	// When these records were imported from a backup, if they were. It is not part of a backup.
+	RestoreTime   *timestamppb.Timestamp `protobuf:"bytes,910,opt,name=restore_time,json=restoreTime" json:"restore_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *Snapshot) GetUsageRecords() []*UsageRecord {
 	return nil
 }
 
+func (x *Snapshot) GetRestoreTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RestoreTime
+	}
+	return nil
+}
+
 // Backup is the contents of a file of `gang backup`.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -212,8 +221,10 @@ type Backup struct {
 	AuthorityCertificate []byte    `protobuf:"bytes,3,opt,name=authority_certificate,json=authorityCertificate" json:"authority_certificate,omitempty"`
 	AuthorityKey         []byte    `protobuf:"bytes,4,opt,name=authority_key,json=authorityKey" json:"authority_key,omitempty"`
 	Records              *Snapshot `protobuf:"bytes,5,opt,name=records" json:"records,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// When `gang restore` put this copy into a manager's directory. Earlier releases leave it unset.
+	StageTime     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=stage_time,json=stageTime" json:"stage_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
@@ -281,6 +292,13 @@ func (x *Backup) GetRecords() *Snapshot {
 	return nil
 }
 
+func (x *Backup) GetStageTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StageTime
+	}
+	return nil
+}
+
 // Change is an atomic update of the stored state. Unset fields change nothing.
 type Change struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -297,11 +315,12 @@ type Change struct {
 	IsRestorePending *bool              `protobuf:"varint,15,opt,name=is_restore_pending,json=isRestorePending" json:"is_restore_pending,omitempty"`
 	Revocation       *gangpb.Revocation `protobuf:"bytes,16,opt,name=revocation" json:"revocation,omitempty"`
 	// An element of Snapshot.removed_job_ids, to which removed_job adds.
-	ExpiredRemoval string               `protobuf:"bytes,40,opt,name=expired_removal,json=expiredRemoval" json:"expired_removal,omitempty"`
-	LastJobNumber  uint64               `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
-	Limits         *gangpb.Limits       `protobuf:"bytes,340,opt,name=limits" json:"limits,omitempty"`
-	UsageRecords   []*UsageRecord       `protobuf:"bytes,341,rep,name=usage_records,json=usageRecords" json:"usage_records,omitempty"`
-	RemovedLimits  *gangpb.LimitSubject `protobuf:"bytes,342,opt,name=removed_limits,json=removedLimits" json:"removed_limits,omitempty"`
+	ExpiredRemoval string                 `protobuf:"bytes,40,opt,name=expired_removal,json=expiredRemoval" json:"expired_removal,omitempty"`
+	LastJobNumber  uint64                 `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
+	Limits         *gangpb.Limits         `protobuf:"bytes,340,opt,name=limits" json:"limits,omitempty"`
+	UsageRecords   []*UsageRecord         `protobuf:"bytes,341,rep,name=usage_records,json=usageRecords" json:"usage_records,omitempty"`
+	RemovedLimits  *gangpb.LimitSubject   `protobuf:"bytes,342,opt,name=removed_limits,json=removedLimits" json:"removed_limits,omitempty"`
+	RestoreTime    *timestamppb.Timestamp `protobuf:"bytes,910,opt,name=restore_time,json=restoreTime" json:"restore_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -444,6 +463,13 @@ func (x *Change) GetUsageRecords() []*UsageRecord {
 func (x *Change) GetRemovedLimits() *gangpb.LimitSubject {
 	if x != nil {
 		return x.RemovedLimits
+	}
+	return nil
+}
+
+func (x *Change) GetRestoreTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RestoreTime
 	}
 	return nil
 }
@@ -614,9 +640,11 @@ type JobRecord struct {
 	// The generation of the job's checkpoint when it last submitted, canceled or signaled a job. A replay from an earlier one repeats that.
 	CallGeneration *gangpb.Generation `protobuf:"bytes,901,opt,name=call_generation,json=callGeneration" json:"call_generation,omitempty"`
 	// The job's usage up to save_time. Its removal adds that to the owner's UsageRecords.
-	Usage         []*DailyUsage `protobuf:"bytes,340,rep,name=usage" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Usage []*DailyUsage `protobuf:"bytes,340,rep,name=usage" json:"usage,omitempty"`
+	// The jobs that this one has submitted and whose records are gone, in the order of their removals.
+	SubmissionResults []*SubmissionResult `protobuf:"bytes,902,rep,name=submission_results,json=submissionResults" json:"submission_results,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -901,6 +929,99 @@ func (x *JobRecord) GetUsage() []*DailyUsage {
 	return nil
 }
 
+func (x *JobRecord) GetSubmissionResults() []*SubmissionResult {
+	if x != nil {
+		return x.SubmissionResults
+	}
+	return nil
+}
+
+// SubmissionResult is what a replayed sbatch needs to know of a job that it has submitted.
+type SubmissionResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of gang.v1.ChildJob.
+	RequestId          string          `protobuf:"bytes,1,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
+	JobId              string          `protobuf:"bytes,2,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	Number             uint64          `protobuf:"varint,3,opt,name=number" json:"number,omitempty"`
+	State              gangpb.JobState `protobuf:"varint,4,opt,name=state,enum=gang.v1.JobState" json:"state,omitempty"`
+	ExitCode           int32           `protobuf:"varint,5,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
+	HasUnwrittenOutput bool            `protobuf:"varint,6,opt,name=has_unwritten_output,json=hasUnwrittenOutput" json:"has_unwritten_output,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SubmissionResult) Reset() {
+	*x = SubmissionResult{}
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmissionResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmissionResult) ProtoMessage() {}
+
+func (x *SubmissionResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmissionResult.ProtoReflect.Descriptor instead.
+func (*SubmissionResult) Descriptor() ([]byte, []int) {
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SubmissionResult) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SubmissionResult) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *SubmissionResult) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SubmissionResult) GetState() gangpb.JobState {
+	if x != nil {
+		return x.State
+	}
+	return gangpb.JobState(0)
+}
+
+func (x *SubmissionResult) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *SubmissionResult) GetHasUnwrittenOutput() bool {
+	if x != nil {
+		return x.HasUnwrittenOutput
+	}
+	return false
+}
+
 type DailyUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Days since 1970, in UTC.
@@ -912,7 +1033,7 @@ type DailyUsage struct {
 
 func (x *DailyUsage) Reset() {
 	*x = DailyUsage{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1045,7 @@ func (x *DailyUsage) String() string {
 func (*DailyUsage) ProtoMessage() {}
 
 func (x *DailyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1058,7 @@ func (x *DailyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyUsage.ProtoReflect.Descriptor instead.
 func (*DailyUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DailyUsage) GetDay() int64 {
@@ -966,7 +1087,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1099,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1112,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UsageRecord) GetOwner() string {
@@ -1025,7 +1146,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1158,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1171,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SurplusCopy) GetHost() string {
@@ -1078,7 +1199,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1211,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1224,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Link) GetHosts() []string {
@@ -1127,7 +1248,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1260,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1273,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinToken) GetHash() string {
@@ -1187,7 +1308,7 @@ var File_internal_control_state_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x17api/gangpb/limits.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8d\x04\n" +
+	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x17api/gangpb/limits.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcd\x04\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -1202,13 +1323,16 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x0fremoved_job_ids\x18( \x03(\tR\rremovedJobIds\x12'\n" +
 	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\x12(\n" +
 	"\x06limits\x18\xd4\x02 \x03(\v2\x0f.gang.v1.LimitsR\x06limits\x12@\n" +
-	"\rusage_records\x18\xd5\x02 \x03(\v2\x1a.gang.state.v1.UsageRecordR\fusageRecords\"\xec\x01\n" +
+	"\rusage_records\x18\xd5\x02 \x03(\v2\x1a.gang.state.v1.UsageRecordR\fusageRecords\x12>\n" +
+	"\frestore_time\x18\x8e\a \x01(\v2\x1a.google.protobuf.TimestampR\vrestoreTime\"\xa7\x02\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x123\n" +
 	"\x15authority_certificate\x18\x03 \x01(\fR\x14authorityCertificate\x12#\n" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
-	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\xe3\x05\n" +
+	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\x129\n" +
+	"\n" +
+	"stage_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstageTime\"\xa3\x06\n" +
 	"\x06Change\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -1230,7 +1354,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\x12(\n" +
 	"\x06limits\x18\xd4\x02 \x01(\v2\x0f.gang.v1.LimitsR\x06limits\x12@\n" +
 	"\rusage_records\x18\xd5\x02 \x03(\v2\x1a.gang.state.v1.UsageRecordR\fusageRecords\x12=\n" +
-	"\x0eremoved_limits\x18\xd6\x02 \x01(\v2\x15.gang.v1.LimitSubjectR\rremovedLimits\"\xdc\x02\n" +
+	"\x0eremoved_limits\x18\xd6\x02 \x01(\v2\x15.gang.v1.LimitSubjectR\rremovedLimits\x12>\n" +
+	"\frestore_time\x18\x8e\a \x01(\v2\x1a.google.protobuf.TimestampR\vrestoreTime\"\xdc\x02\n" +
 	"\n" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
@@ -1241,7 +1366,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
 	"quarantine\x127\n" +
-	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xd3\r\n" +
+	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xa4\x0e\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1281,7 +1406,16 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x10decision_version\x18\xbd\x05 \x01(\x04R\x0fdecisionVersion\x12-\n" +
 	"\x12cancel_request_ids\x18\x84\a \x03(\tR\x10cancelRequestIds\x12=\n" +
 	"\x0fcall_generation\x18\x85\a \x01(\v2\x13.gang.v1.GenerationR\x0ecallGeneration\x120\n" +
-	"\x05usage\x18\xd4\x02 \x03(\v2\x19.gang.state.v1.DailyUsageR\x05usage\"D\n" +
+	"\x05usage\x18\xd4\x02 \x03(\v2\x19.gang.state.v1.DailyUsageR\x05usage\x12O\n" +
+	"\x12submission_results\x18\x86\a \x03(\v2\x1f.gang.state.v1.SubmissionResultR\x11submissionResults\"\xd8\x01\n" +
+	"\x10SubmissionResult\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x15\n" +
+	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12'\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x11.gang.v1.JobStateR\x05state\x12\x1b\n" +
+	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x120\n" +
+	"\x14has_unwritten_output\x18\x06 \x01(\bR\x12hasUnwrittenOutput\"D\n" +
 	"\n" +
 	"DailyUsage\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x03R\x03day\x12$\n" +
@@ -1320,7 +1454,7 @@ func file_internal_control_state_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_state_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_control_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(Drain)(0),                     // 0: gang.state.v1.Drain
 	(*Snapshot)(nil),               // 1: gang.state.v1.Snapshot
@@ -1328,66 +1462,73 @@ var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(*Change)(nil),                 // 3: gang.state.v1.Change
 	(*HostRecord)(nil),             // 4: gang.state.v1.HostRecord
 	(*JobRecord)(nil),              // 5: gang.state.v1.JobRecord
-	(*DailyUsage)(nil),             // 6: gang.state.v1.DailyUsage
-	(*UsageRecord)(nil),            // 7: gang.state.v1.UsageRecord
-	(*SurplusCopy)(nil),            // 8: gang.state.v1.SurplusCopy
-	(*Link)(nil),                   // 9: gang.state.v1.Link
-	(*JoinToken)(nil),              // 10: gang.state.v1.JoinToken
-	(*gangpb.Event)(nil),           // 11: gang.v1.Event
-	(*gangpb.Revocation)(nil),      // 12: gang.v1.Revocation
-	(*gangpb.Limits)(nil),          // 13: gang.v1.Limits
-	(*timestamppb.Timestamp)(nil),  // 14: google.protobuf.Timestamp
-	(*gangpb.LimitSubject)(nil),    // 15: gang.v1.LimitSubject
-	(*gangpb.HostDescription)(nil), // 16: gang.v1.HostDescription
-	(*gangpb.Quarantine)(nil),      // 17: gang.v1.Quarantine
-	(*gangpb.Maintenance)(nil),     // 18: gang.v1.Maintenance
-	(*gangpb.Job)(nil),             // 19: gang.v1.Job
-	(*durationpb.Duration)(nil),    // 20: google.protobuf.Duration
-	(*gangpb.StepHistory)(nil),     // 21: gang.v1.StepHistory
-	(*gangpb.Generation)(nil),      // 22: gang.v1.Generation
-	(*gangpb.Usage)(nil),           // 23: gang.v1.Usage
+	(*SubmissionResult)(nil),       // 6: gang.state.v1.SubmissionResult
+	(*DailyUsage)(nil),             // 7: gang.state.v1.DailyUsage
+	(*UsageRecord)(nil),            // 8: gang.state.v1.UsageRecord
+	(*SurplusCopy)(nil),            // 9: gang.state.v1.SurplusCopy
+	(*Link)(nil),                   // 10: gang.state.v1.Link
+	(*JoinToken)(nil),              // 11: gang.state.v1.JoinToken
+	(*gangpb.Event)(nil),           // 12: gang.v1.Event
+	(*gangpb.Revocation)(nil),      // 13: gang.v1.Revocation
+	(*gangpb.Limits)(nil),          // 14: gang.v1.Limits
+	(*timestamppb.Timestamp)(nil),  // 15: google.protobuf.Timestamp
+	(*gangpb.LimitSubject)(nil),    // 16: gang.v1.LimitSubject
+	(*gangpb.HostDescription)(nil), // 17: gang.v1.HostDescription
+	(*gangpb.Quarantine)(nil),      // 18: gang.v1.Quarantine
+	(*gangpb.Maintenance)(nil),     // 19: gang.v1.Maintenance
+	(*gangpb.Job)(nil),             // 20: gang.v1.Job
+	(*durationpb.Duration)(nil),    // 21: google.protobuf.Duration
+	(*gangpb.StepHistory)(nil),     // 22: gang.v1.StepHistory
+	(*gangpb.Generation)(nil),      // 23: gang.v1.Generation
+	(gangpb.JobState)(0),           // 24: gang.v1.JobState
+	(*gangpb.Usage)(nil),           // 25: gang.v1.Usage
 }
 var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
 	5,  // 1: gang.state.v1.Snapshot.jobs:type_name -> gang.state.v1.JobRecord
-	10, // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
-	11, // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
-	12, // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
-	13, // 5: gang.state.v1.Snapshot.limits:type_name -> gang.v1.Limits
-	7,  // 6: gang.state.v1.Snapshot.usage_records:type_name -> gang.state.v1.UsageRecord
-	14, // 7: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
-	1,  // 8: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
-	4,  // 9: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
-	5,  // 10: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
-	10, // 11: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
-	11, // 12: gang.state.v1.Change.events:type_name -> gang.v1.Event
-	12, // 13: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
-	13, // 14: gang.state.v1.Change.limits:type_name -> gang.v1.Limits
-	7,  // 15: gang.state.v1.Change.usage_records:type_name -> gang.state.v1.UsageRecord
-	15, // 16: gang.state.v1.Change.removed_limits:type_name -> gang.v1.LimitSubject
-	16, // 17: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
-	0,  // 18: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
-	17, // 19: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
-	18, // 20: gang.state.v1.HostRecord.maintenance:type_name -> gang.v1.Maintenance
-	19, // 21: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
-	9,  // 22: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
-	20, // 23: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	14, // 24: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	20, // 25: gang.state.v1.JobRecord.warned_time_limit:type_name -> google.protobuf.Duration
-	21, // 26: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
-	22, // 27: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
-	8,  // 28: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
-	14, // 29: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
-	22, // 30: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
-	6,  // 31: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
-	23, // 32: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
-	6,  // 33: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
-	14, // 34: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	11, // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
+	12, // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
+	13, // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
+	14, // 5: gang.state.v1.Snapshot.limits:type_name -> gang.v1.Limits
+	8,  // 6: gang.state.v1.Snapshot.usage_records:type_name -> gang.state.v1.UsageRecord
+	15, // 7: gang.state.v1.Snapshot.restore_time:type_name -> google.protobuf.Timestamp
+	15, // 8: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
+	1,  // 9: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
+	15, // 10: gang.state.v1.Backup.stage_time:type_name -> google.protobuf.Timestamp
+	4,  // 11: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
+	5,  // 12: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
+	11, // 13: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
+	12, // 14: gang.state.v1.Change.events:type_name -> gang.v1.Event
+	13, // 15: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
+	14, // 16: gang.state.v1.Change.limits:type_name -> gang.v1.Limits
+	8,  // 17: gang.state.v1.Change.usage_records:type_name -> gang.state.v1.UsageRecord
+	16, // 18: gang.state.v1.Change.removed_limits:type_name -> gang.v1.LimitSubject
+	15, // 19: gang.state.v1.Change.restore_time:type_name -> google.protobuf.Timestamp
+	17, // 20: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
+	0,  // 21: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
+	18, // 22: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
+	19, // 23: gang.state.v1.HostRecord.maintenance:type_name -> gang.v1.Maintenance
+	20, // 24: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
+	10, // 25: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
+	21, // 26: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
+	15, // 27: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	21, // 28: gang.state.v1.JobRecord.warned_time_limit:type_name -> google.protobuf.Duration
+	22, // 29: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
+	23, // 30: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
+	9,  // 31: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
+	15, // 32: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
+	23, // 33: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
+	7,  // 34: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
+	6,  // 35: gang.state.v1.JobRecord.submission_results:type_name -> gang.state.v1.SubmissionResult
+	24, // 36: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
+	25, // 37: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	7,  // 38: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	15, // 39: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
@@ -1401,7 +1542,7 @@ func file_internal_control_state_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_state_statepb_state_proto_rawDesc), len(file_internal_control_state_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
