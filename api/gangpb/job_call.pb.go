@@ -33,6 +33,8 @@ type JobCall struct {
 	//	*JobCall_Cancel
 	//	*JobCall_Kill
 	//	*JobCall_Signal
+	//	*JobCall_Claim
+	//	*JobCall_QueryClaims
 	Kind isJobCall_Kind `protobuf_oneof:"kind"`
 	// For cancel, kill and signal. A repeated call with the same value changes nothing. For list, it is the ChildJob.request_id
 	// of a job whose result is listed even if the job has been removed.
@@ -132,6 +134,24 @@ func (x *JobCall) GetSignal() *JobCallSignal {
 	return nil
 }
 
+func (x *JobCall) GetClaim() *Claim {
+	if x != nil {
+		if x, ok := x.Kind.(*JobCall_Claim); ok {
+			return x.Claim
+		}
+	}
+	return nil
+}
+
+func (x *JobCall) GetQueryClaims() *ClaimQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*JobCall_QueryClaims); ok {
+			return x.QueryClaims
+		}
+	}
+	return nil
+}
+
 func (x *JobCall) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
@@ -170,6 +190,15 @@ type JobCall_Signal struct {
 	Signal *JobCallSignal `protobuf:"bytes,7,opt,name=signal,oneof"`
 }
 
+type JobCall_Claim struct {
+	// The server of the job's directory makes these two calls, for any job that publishes files.
+	Claim *Claim `protobuf:"bytes,20,opt,name=claim,oneof"`
+}
+
+type JobCall_QueryClaims struct {
+	QueryClaims *ClaimQuery `protobuf:"bytes,21,opt,name=query_claims,json=queryClaims,oneof"`
+}
+
 func (*JobCall_AwaitCommit) isJobCall_Kind() {}
 
 func (*JobCall_List) isJobCall_Kind() {}
@@ -181,6 +210,183 @@ func (*JobCall_Cancel) isJobCall_Kind() {}
 func (*JobCall_Kill) isJobCall_Kind() {}
 
 func (*JobCall_Signal) isJobCall_Kind() {}
+
+func (*JobCall_Claim) isJobCall_Kind() {}
+
+func (*JobCall_QueryClaims) isJobCall_Kind() {}
+
+// Claim gives a job the sole right, among those of its owner, to a name or a lock in a shared directory.
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the operation and the true path.
+	Key uint64 `protobuf:"fixed64,1,opt,name=key" json:"key,omitempty"`
+	// The claim ends once Publication.sequence reaches this, or the job's output is written. The highest value keeps it until the next call.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
+	// A lock's claim also ends after a restart, unless the job renews it. Its holder cannot take it again ahead of a job that waits.
+	IsLock        bool `protobuf:"varint,3,opt,name=is_lock,json=isLock" json:"is_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_api_gangpb_job_call_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_call_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Claim) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Claim) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Claim) GetIsLock() bool {
+	if x != nil {
+		return x.IsLock
+	}
+	return false
+}
+
+// ClaimQuery asks which of the keys other jobs have claimed.
+type ClaimQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []uint64               `protobuf:"fixed64,1,rep,packed,name=keys" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimQuery) Reset() {
+	*x = ClaimQuery{}
+	mi := &file_api_gangpb_job_call_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimQuery) ProtoMessage() {}
+
+func (x *ClaimQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_call_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimQuery.ProtoReflect.Descriptor instead.
+func (*ClaimQuery) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClaimQuery) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// ClaimResult answers a Claim or a ClaimQuery.
+type ClaimResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys that the job cannot have now.
+	DeniedKeys []uint64 `protobuf:"fixed64,1,rep,packed,name=denied_keys,json=deniedKeys" json:"denied_keys,omitempty"`
+	// The denied claim waits only for a publication.
+	IsEnding bool `protobuf:"varint,2,opt,name=is_ending,json=isEnding" json:"is_ending,omitempty"`
+	// Another job has been denied the granted claim.
+	IsContended   bool `protobuf:"varint,3,opt,name=is_contended,json=isContended" json:"is_contended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimResult) Reset() {
+	*x = ClaimResult{}
+	mi := &file_api_gangpb_job_call_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimResult) ProtoMessage() {}
+
+func (x *ClaimResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_call_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
+func (*ClaimResult) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClaimResult) GetDeniedKeys() []uint64 {
+	if x != nil {
+		return x.DeniedKeys
+	}
+	return nil
+}
+
+func (x *ClaimResult) GetIsEnding() bool {
+	if x != nil {
+		return x.IsEnding
+	}
+	return false
+}
+
+func (x *ClaimResult) GetIsContended() bool {
+	if x != nil {
+		return x.IsContended
+	}
+	return false
+}
 
 // JobCallSignal is a signal for a job of the same owner.
 type JobCallSignal struct {
@@ -194,7 +400,7 @@ type JobCallSignal struct {
 
 func (x *JobCallSignal) Reset() {
 	*x = JobCallSignal{}
-	mi := &file_api_gangpb_job_call_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +412,7 @@ func (x *JobCallSignal) String() string {
 func (*JobCallSignal) ProtoMessage() {}
 
 func (x *JobCallSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_call_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +425,7 @@ func (x *JobCallSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobCallSignal.ProtoReflect.Descriptor instead.
 func (*JobCallSignal) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JobCallSignal) GetJob() string {
@@ -259,7 +465,7 @@ type ChildJob struct {
 
 func (x *ChildJob) Reset() {
 	*x = ChildJob{}
-	mi := &file_api_gangpb_job_call_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +477,7 @@ func (x *ChildJob) String() string {
 func (*ChildJob) ProtoMessage() {}
 
 func (x *ChildJob) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_call_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +490,7 @@ func (x *ChildJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildJob.ProtoReflect.Descriptor instead.
 func (*ChildJob) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChildJob) GetRequestId() string {
@@ -324,13 +530,14 @@ type JobCallResult struct {
 	Job           *Job          `protobuf:"bytes,3,opt,name=job" json:"job,omitempty"`
 	Summaries     []*JobSummary `protobuf:"bytes,4,rep,name=summaries" json:"summaries,omitempty"`
 	OwnerName     string        `protobuf:"bytes,5,opt,name=owner_name,json=ownerName" json:"owner_name,omitempty"`
+	Claim         *ClaimResult  `protobuf:"bytes,20,opt,name=claim" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobCallResult) Reset() {
 	*x = JobCallResult{}
-	mi := &file_api_gangpb_job_call_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +549,7 @@ func (x *JobCallResult) String() string {
 func (*JobCallResult) ProtoMessage() {}
 
 func (x *JobCallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_call_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +562,7 @@ func (x *JobCallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobCallResult.ProtoReflect.Descriptor instead.
 func (*JobCallResult) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{3}
+	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobCallResult) GetErrorCode() uint32 {
@@ -393,21 +600,42 @@ func (x *JobCallResult) GetOwnerName() string {
 	return ""
 }
 
+func (x *JobCallResult) GetClaim() *ClaimResult {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 var File_api_gangpb_job_call_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_call_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/gangpb/job_call.proto\x12\agang.v1\x1a\x14api/gangpb/job.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/signal.proto\"\x9c\x02\n" +
+	"\x19api/gangpb/job_call.proto\x12\agang.v1\x1a\x14api/gangpb/job.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/signal.proto\"\xfe\x02\n" +
 	"\aJobCall\x12#\n" +
 	"\fawait_commit\x18\x01 \x01(\bH\x00R\vawaitCommit\x126\n" +
 	"\x04list\x18\x02 \x01(\v2 .gang.v1.ListJobSummariesRequestH\x00R\x04list\x12+\n" +
 	"\x06submit\x18\x03 \x01(\v2\x11.gang.v1.ChildJobH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x04 \x01(\tH\x00R\x06cancel\x12\x14\n" +
 	"\x04kill\x18\x05 \x01(\tH\x00R\x04kill\x120\n" +
-	"\x06signal\x18\a \x01(\v2\x16.gang.v1.JobCallSignalH\x00R\x06signal\x12\x1d\n" +
+	"\x06signal\x18\a \x01(\v2\x16.gang.v1.JobCallSignalH\x00R\x06signal\x12&\n" +
+	"\x05claim\x18\x14 \x01(\v2\x0e.gang.v1.ClaimH\x00R\x05claim\x128\n" +
+	"\fquery_claims\x18\x15 \x01(\v2\x13.gang.v1.ClaimQueryH\x00R\vqueryClaims\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestIdB\x06\n" +
-	"\x04kind\"h\n" +
+	"\x04kind\"N\n" +
+	"\x05Claim\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
+	"\ais_lock\x18\x03 \x01(\bR\x06isLock\" \n" +
+	"\n" +
+	"ClaimQuery\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\x06R\x04keys\"n\n" +
+	"\vClaimResult\x12\x1f\n" +
+	"\vdenied_keys\x18\x01 \x03(\x06R\n" +
+	"deniedKeys\x12\x1b\n" +
+	"\tis_ending\x18\x02 \x01(\bR\bisEnding\x12!\n" +
+	"\fis_contended\x18\x03 \x01(\bR\visContended\"h\n" +
 	"\rJobCallSignal\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x05R\x06number\x12-\n" +
@@ -417,7 +645,7 @@ const file_api_gangpb_job_call_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12\x14\n" +
 	"\x05stdin\x18\x03 \x01(\fR\x05stdin\x12\x17\n" +
-	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\xc5\x01\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\xf1\x01\n" +
 	"\rJobCallResult\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12#\n" +
@@ -425,7 +653,8 @@ const file_api_gangpb_job_call_proto_rawDesc = "" +
 	"\x03job\x18\x03 \x01(\v2\f.gang.v1.JobR\x03job\x121\n" +
 	"\tsummaries\x18\x04 \x03(\v2\x13.gang.v1.JobSummaryR\tsummaries\x12\x1d\n" +
 	"\n" +
-	"owner_name\x18\x05 \x01(\tR\townerNameB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"owner_name\x18\x05 \x01(\tR\townerName\x12*\n" +
+	"\x05claim\x18\x14 \x01(\v2\x14.gang.v1.ClaimResultR\x05claimB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_job_call_proto_rawDescOnce sync.Once
@@ -439,31 +668,37 @@ func file_api_gangpb_job_call_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_job_call_proto_rawDescData
 }
 
-var file_api_gangpb_job_call_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_gangpb_job_call_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_gangpb_job_call_proto_goTypes = []any{
 	(*JobCall)(nil),                 // 0: gang.v1.JobCall
-	(*JobCallSignal)(nil),           // 1: gang.v1.JobCallSignal
-	(*ChildJob)(nil),                // 2: gang.v1.ChildJob
-	(*JobCallResult)(nil),           // 3: gang.v1.JobCallResult
-	(*ListJobSummariesRequest)(nil), // 4: gang.v1.ListJobSummariesRequest
-	(SignalTarget)(0),               // 5: gang.v1.SignalTarget
-	(*JobSpec)(nil),                 // 6: gang.v1.JobSpec
-	(*Job)(nil),                     // 7: gang.v1.Job
-	(*JobSummary)(nil),              // 8: gang.v1.JobSummary
+	(*Claim)(nil),                   // 1: gang.v1.Claim
+	(*ClaimQuery)(nil),              // 2: gang.v1.ClaimQuery
+	(*ClaimResult)(nil),             // 3: gang.v1.ClaimResult
+	(*JobCallSignal)(nil),           // 4: gang.v1.JobCallSignal
+	(*ChildJob)(nil),                // 5: gang.v1.ChildJob
+	(*JobCallResult)(nil),           // 6: gang.v1.JobCallResult
+	(*ListJobSummariesRequest)(nil), // 7: gang.v1.ListJobSummariesRequest
+	(SignalTarget)(0),               // 8: gang.v1.SignalTarget
+	(*JobSpec)(nil),                 // 9: gang.v1.JobSpec
+	(*Job)(nil),                     // 10: gang.v1.Job
+	(*JobSummary)(nil),              // 11: gang.v1.JobSummary
 }
 var file_api_gangpb_job_call_proto_depIdxs = []int32{
-	4, // 0: gang.v1.JobCall.list:type_name -> gang.v1.ListJobSummariesRequest
-	2, // 1: gang.v1.JobCall.submit:type_name -> gang.v1.ChildJob
-	1, // 2: gang.v1.JobCall.signal:type_name -> gang.v1.JobCallSignal
-	5, // 3: gang.v1.JobCallSignal.target:type_name -> gang.v1.SignalTarget
-	6, // 4: gang.v1.ChildJob.spec:type_name -> gang.v1.JobSpec
-	7, // 5: gang.v1.JobCallResult.job:type_name -> gang.v1.Job
-	8, // 6: gang.v1.JobCallResult.summaries:type_name -> gang.v1.JobSummary
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: gang.v1.JobCall.list:type_name -> gang.v1.ListJobSummariesRequest
+	5,  // 1: gang.v1.JobCall.submit:type_name -> gang.v1.ChildJob
+	4,  // 2: gang.v1.JobCall.signal:type_name -> gang.v1.JobCallSignal
+	1,  // 3: gang.v1.JobCall.claim:type_name -> gang.v1.Claim
+	2,  // 4: gang.v1.JobCall.query_claims:type_name -> gang.v1.ClaimQuery
+	8,  // 5: gang.v1.JobCallSignal.target:type_name -> gang.v1.SignalTarget
+	9,  // 6: gang.v1.ChildJob.spec:type_name -> gang.v1.JobSpec
+	10, // 7: gang.v1.JobCallResult.job:type_name -> gang.v1.Job
+	11, // 8: gang.v1.JobCallResult.summaries:type_name -> gang.v1.JobSummary
+	3,  // 9: gang.v1.JobCallResult.claim:type_name -> gang.v1.ClaimResult
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_call_proto_init() }
@@ -481,6 +716,8 @@ func file_api_gangpb_job_call_proto_init() {
 		(*JobCall_Cancel)(nil),
 		(*JobCall_Kill)(nil),
 		(*JobCall_Signal)(nil),
+		(*JobCall_Claim)(nil),
+		(*JobCall_QueryClaims)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -488,7 +725,7 @@ func file_api_gangpb_job_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_call_proto_rawDesc), len(file_api_gangpb_job_call_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

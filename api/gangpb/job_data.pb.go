@@ -261,10 +261,12 @@ type PutFileRequest struct {
 	JobId       string `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation" json:"incarnation,omitempty"`
 	// Relative to the job directory.
-	Path          []byte `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`
-	Mode          uint32 `protobuf:"varint,4,opt,name=mode" json:"mode,omitempty"`
-	SizeBytes     uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
-	Data          []byte `protobuf:"bytes,6,opt,name=data" json:"data,omitempty"`
+	Path      []byte `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`
+	Mode      uint32 `protobuf:"varint,4,opt,name=mode" json:"mode,omitempty"`
+	SizeBytes uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
+	Data      []byte `protobuf:"bytes,6,opt,name=data" json:"data,omitempty"`
+	// If not 0, a random number. The call changes nothing if the job's directory has already received a file with it.
+	FileId        uint64 `protobuf:"fixed64,7,opt,name=file_id,json=fileId" json:"file_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *PutFileRequest) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *PutFileRequest) GetFileId() uint64 {
+	if x != nil {
+		return x.FileId
+	}
+	return 0
 }
 
 type DownloadOutputRequest struct {
@@ -1196,7 +1205,7 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x0fhas_same_access\x18\x02 \x01(\bR\rhasSameAccess\"?\n" +
 	"\x12UploadInputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xa4\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xbd\x01\n" +
 	"\x0ePutFileRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1204,7 +1213,8 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"\xf9\x01\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12\x17\n" +
+	"\afile_id\x18\a \x01(\x06R\x06fileId\"\xf9\x01\n" +
 	"\x15DownloadOutputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12'\n" +
 	"\x0frestored_inputs\x18\n" +

@@ -643,8 +643,10 @@ type JobRecord struct {
 	Usage []*DailyUsage `protobuf:"bytes,340,rep,name=usage" json:"usage,omitempty"`
 	// The jobs that this one has submitted and whose records are gone, in the order of their removals.
 	SubmissionResults []*SubmissionResult `protobuf:"bytes,902,rep,name=submission_results,json=submissionResults" json:"submission_results,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Some of the job's claims, for the next leader. They may have ended.
+	Claims        []*SavedClaim `protobuf:"bytes,950,rep,name=claims" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -936,6 +938,75 @@ func (x *JobRecord) GetSubmissionResults() []*SubmissionResult {
 	return nil
 }
 
+func (x *JobRecord) GetClaims() []*SavedClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// SavedClaim is a gang.v1.Claim that was granted.
+type SavedClaim struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      uint64                 `protobuf:"fixed64,1,opt,name=key" json:"key,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
+	// The incarnation that has claimed a lock, or 0 for a name.
+	LockIncarnation uint64 `protobuf:"varint,3,opt,name=lock_incarnation,json=lockIncarnation" json:"lock_incarnation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SavedClaim) Reset() {
+	*x = SavedClaim{}
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedClaim) ProtoMessage() {}
+
+func (x *SavedClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedClaim.ProtoReflect.Descriptor instead.
+func (*SavedClaim) Descriptor() ([]byte, []int) {
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SavedClaim) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *SavedClaim) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SavedClaim) GetLockIncarnation() uint64 {
+	if x != nil {
+		return x.LockIncarnation
+	}
+	return 0
+}
+
 // SubmissionResult is what a replayed sbatch needs to know of a job that it has submitted.
 type SubmissionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -952,7 +1023,7 @@ type SubmissionResult struct {
 
 func (x *SubmissionResult) Reset() {
 	*x = SubmissionResult{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1035,7 @@ func (x *SubmissionResult) String() string {
 func (*SubmissionResult) ProtoMessage() {}
 
 func (x *SubmissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1048,7 @@ func (x *SubmissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionResult.ProtoReflect.Descriptor instead.
 func (*SubmissionResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmissionResult) GetRequestId() string {
@@ -1033,7 +1104,7 @@ type DailyUsage struct {
 
 func (x *DailyUsage) Reset() {
 	*x = DailyUsage{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1116,7 @@ func (x *DailyUsage) String() string {
 func (*DailyUsage) ProtoMessage() {}
 
 func (x *DailyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1129,7 @@ func (x *DailyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyUsage.ProtoReflect.Descriptor instead.
 func (*DailyUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DailyUsage) GetDay() int64 {
@@ -1087,7 +1158,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1170,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1183,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UsageRecord) GetOwner() string {
@@ -1146,7 +1217,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1229,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1242,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SurplusCopy) GetHost() string {
@@ -1199,7 +1270,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1282,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1295,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Link) GetHosts() []string {
@@ -1248,7 +1319,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1331,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_state_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_control_state_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1344,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_state_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinToken) GetHash() string {
@@ -1366,7 +1437,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
 	"quarantine\x127\n" +
-	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xa4\x0e\n" +
+	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xd8\x0e\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1407,7 +1478,13 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x12cancel_request_ids\x18\x84\a \x03(\tR\x10cancelRequestIds\x12=\n" +
 	"\x0fcall_generation\x18\x85\a \x01(\v2\x13.gang.v1.GenerationR\x0ecallGeneration\x120\n" +
 	"\x05usage\x18\xd4\x02 \x03(\v2\x19.gang.state.v1.DailyUsageR\x05usage\x12O\n" +
-	"\x12submission_results\x18\x86\a \x03(\v2\x1f.gang.state.v1.SubmissionResultR\x11submissionResults\"\xd8\x01\n" +
+	"\x12submission_results\x18\x86\a \x03(\v2\x1f.gang.state.v1.SubmissionResultR\x11submissionResults\x122\n" +
+	"\x06claims\x18\xb6\a \x03(\v2\x19.gang.state.v1.SavedClaimR\x06claims\"e\n" +
+	"\n" +
+	"SavedClaim\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
+	"\x10lock_incarnation\x18\x03 \x01(\x04R\x0flockIncarnation\"\xd8\x01\n" +
 	"\x10SubmissionResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x15\n" +
@@ -1454,7 +1531,7 @@ func file_internal_control_state_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_state_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_control_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(Drain)(0),                     // 0: gang.state.v1.Drain
 	(*Snapshot)(nil),               // 1: gang.state.v1.Snapshot
@@ -1462,73 +1539,75 @@ var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(*Change)(nil),                 // 3: gang.state.v1.Change
 	(*HostRecord)(nil),             // 4: gang.state.v1.HostRecord
 	(*JobRecord)(nil),              // 5: gang.state.v1.JobRecord
-	(*SubmissionResult)(nil),       // 6: gang.state.v1.SubmissionResult
-	(*DailyUsage)(nil),             // 7: gang.state.v1.DailyUsage
-	(*UsageRecord)(nil),            // 8: gang.state.v1.UsageRecord
-	(*SurplusCopy)(nil),            // 9: gang.state.v1.SurplusCopy
-	(*Link)(nil),                   // 10: gang.state.v1.Link
-	(*JoinToken)(nil),              // 11: gang.state.v1.JoinToken
-	(*gangpb.Event)(nil),           // 12: gang.v1.Event
-	(*gangpb.Revocation)(nil),      // 13: gang.v1.Revocation
-	(*gangpb.Limits)(nil),          // 14: gang.v1.Limits
-	(*timestamppb.Timestamp)(nil),  // 15: google.protobuf.Timestamp
-	(*gangpb.LimitSubject)(nil),    // 16: gang.v1.LimitSubject
-	(*gangpb.HostDescription)(nil), // 17: gang.v1.HostDescription
-	(*gangpb.Quarantine)(nil),      // 18: gang.v1.Quarantine
-	(*gangpb.Maintenance)(nil),     // 19: gang.v1.Maintenance
-	(*gangpb.Job)(nil),             // 20: gang.v1.Job
-	(*durationpb.Duration)(nil),    // 21: google.protobuf.Duration
-	(*gangpb.StepHistory)(nil),     // 22: gang.v1.StepHistory
-	(*gangpb.Generation)(nil),      // 23: gang.v1.Generation
-	(gangpb.JobState)(0),           // 24: gang.v1.JobState
-	(*gangpb.Usage)(nil),           // 25: gang.v1.Usage
+	(*SavedClaim)(nil),             // 6: gang.state.v1.SavedClaim
+	(*SubmissionResult)(nil),       // 7: gang.state.v1.SubmissionResult
+	(*DailyUsage)(nil),             // 8: gang.state.v1.DailyUsage
+	(*UsageRecord)(nil),            // 9: gang.state.v1.UsageRecord
+	(*SurplusCopy)(nil),            // 10: gang.state.v1.SurplusCopy
+	(*Link)(nil),                   // 11: gang.state.v1.Link
+	(*JoinToken)(nil),              // 12: gang.state.v1.JoinToken
+	(*gangpb.Event)(nil),           // 13: gang.v1.Event
+	(*gangpb.Revocation)(nil),      // 14: gang.v1.Revocation
+	(*gangpb.Limits)(nil),          // 15: gang.v1.Limits
+	(*timestamppb.Timestamp)(nil),  // 16: google.protobuf.Timestamp
+	(*gangpb.LimitSubject)(nil),    // 17: gang.v1.LimitSubject
+	(*gangpb.HostDescription)(nil), // 18: gang.v1.HostDescription
+	(*gangpb.Quarantine)(nil),      // 19: gang.v1.Quarantine
+	(*gangpb.Maintenance)(nil),     // 20: gang.v1.Maintenance
+	(*gangpb.Job)(nil),             // 21: gang.v1.Job
+	(*durationpb.Duration)(nil),    // 22: google.protobuf.Duration
+	(*gangpb.StepHistory)(nil),     // 23: gang.v1.StepHistory
+	(*gangpb.Generation)(nil),      // 24: gang.v1.Generation
+	(gangpb.JobState)(0),           // 25: gang.v1.JobState
+	(*gangpb.Usage)(nil),           // 26: gang.v1.Usage
 }
 var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
 	5,  // 1: gang.state.v1.Snapshot.jobs:type_name -> gang.state.v1.JobRecord
-	11, // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
-	12, // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
-	13, // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
-	14, // 5: gang.state.v1.Snapshot.limits:type_name -> gang.v1.Limits
-	8,  // 6: gang.state.v1.Snapshot.usage_records:type_name -> gang.state.v1.UsageRecord
-	15, // 7: gang.state.v1.Snapshot.restore_time:type_name -> google.protobuf.Timestamp
-	15, // 8: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
+	12, // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
+	13, // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
+	14, // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
+	15, // 5: gang.state.v1.Snapshot.limits:type_name -> gang.v1.Limits
+	9,  // 6: gang.state.v1.Snapshot.usage_records:type_name -> gang.state.v1.UsageRecord
+	16, // 7: gang.state.v1.Snapshot.restore_time:type_name -> google.protobuf.Timestamp
+	16, // 8: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
 	1,  // 9: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
-	15, // 10: gang.state.v1.Backup.stage_time:type_name -> google.protobuf.Timestamp
+	16, // 10: gang.state.v1.Backup.stage_time:type_name -> google.protobuf.Timestamp
 	4,  // 11: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
 	5,  // 12: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
-	11, // 13: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
-	12, // 14: gang.state.v1.Change.events:type_name -> gang.v1.Event
-	13, // 15: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
-	14, // 16: gang.state.v1.Change.limits:type_name -> gang.v1.Limits
-	8,  // 17: gang.state.v1.Change.usage_records:type_name -> gang.state.v1.UsageRecord
-	16, // 18: gang.state.v1.Change.removed_limits:type_name -> gang.v1.LimitSubject
-	15, // 19: gang.state.v1.Change.restore_time:type_name -> google.protobuf.Timestamp
-	17, // 20: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
+	12, // 13: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
+	13, // 14: gang.state.v1.Change.events:type_name -> gang.v1.Event
+	14, // 15: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
+	15, // 16: gang.state.v1.Change.limits:type_name -> gang.v1.Limits
+	9,  // 17: gang.state.v1.Change.usage_records:type_name -> gang.state.v1.UsageRecord
+	17, // 18: gang.state.v1.Change.removed_limits:type_name -> gang.v1.LimitSubject
+	16, // 19: gang.state.v1.Change.restore_time:type_name -> google.protobuf.Timestamp
+	18, // 20: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
 	0,  // 21: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
-	18, // 22: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
-	19, // 23: gang.state.v1.HostRecord.maintenance:type_name -> gang.v1.Maintenance
-	20, // 24: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
-	10, // 25: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
-	21, // 26: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	15, // 27: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	21, // 28: gang.state.v1.JobRecord.warned_time_limit:type_name -> google.protobuf.Duration
-	22, // 29: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
-	23, // 30: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
-	9,  // 31: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
-	15, // 32: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
-	23, // 33: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
-	7,  // 34: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
-	6,  // 35: gang.state.v1.JobRecord.submission_results:type_name -> gang.state.v1.SubmissionResult
-	24, // 36: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
-	25, // 37: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
-	7,  // 38: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
-	15, // 39: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	19, // 22: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
+	20, // 23: gang.state.v1.HostRecord.maintenance:type_name -> gang.v1.Maintenance
+	21, // 24: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
+	11, // 25: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
+	22, // 26: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
+	16, // 27: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	22, // 28: gang.state.v1.JobRecord.warned_time_limit:type_name -> google.protobuf.Duration
+	23, // 29: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
+	24, // 30: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
+	10, // 31: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
+	16, // 32: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
+	24, // 33: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
+	8,  // 34: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
+	7,  // 35: gang.state.v1.JobRecord.submission_results:type_name -> gang.state.v1.SubmissionResult
+	6,  // 36: gang.state.v1.JobRecord.claims:type_name -> gang.state.v1.SavedClaim
+	25, // 37: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
+	26, // 38: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	8,  // 39: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	16, // 40: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
@@ -1542,7 +1621,7 @@ func file_internal_control_state_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_state_statepb_state_proto_rawDesc), len(file_internal_control_state_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1348,8 +1348,15 @@ type Tree struct {
 	LockedReads []*Entry `protobuf:"bytes,130,rep,name=locked_reads,json=lockedReads,proto3" json:"locked_reads,omitempty"`
 	// The changes up to this sequence were written before the job's last resume, and no rolled-back run has changed their paths.
 	PublishedSequence uint64 `protobuf:"fixed64,131,opt,name=published_sequence,json=publishedSequence,proto3" json:"published_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Oldest first. A path may occur several times.
+	FormerOutputs []*FormerOutput `protobuf:"bytes,150,rep,name=former_outputs,json=formerOutputs,proto3" json:"former_outputs,omitempty"`
+	// The hashes of the IDs of the newest files that `gang put` has renamed into place, oldest first.
+	PutReceipts []uint64 `protobuf:"fixed64,151,rep,packed,name=put_receipts,json=putReceipts,proto3" json:"put_receipts,omitempty"`
+	// The newest sequence for whose publication another job may wait.
+	ClaimSequence        uint64                `protobuf:"fixed64,152,opt,name=claim_sequence,json=claimSequence,proto3" json:"claim_sequence,omitempty"`
+	ContestedDirectories []*ContestedDirectory `protobuf:"bytes,153,rep,name=contested_directories,json=contestedDirectories,proto3" json:"contested_directories,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
@@ -1466,6 +1473,149 @@ func (x *Tree) GetPublishedSequence() uint64 {
 	return 0
 }
 
+func (x *Tree) GetFormerOutputs() []*FormerOutput {
+	if x != nil {
+		return x.FormerOutputs
+	}
+	return nil
+}
+
+func (x *Tree) GetPutReceipts() []uint64 {
+	if x != nil {
+		return x.PutReceipts
+	}
+	return nil
+}
+
+func (x *Tree) GetClaimSequence() uint64 {
+	if x != nil {
+		return x.ClaimSequence
+	}
+	return 0
+}
+
+func (x *Tree) GetContestedDirectories() []*ContestedDirectory {
+	if x != nil {
+		return x.ContestedDirectories
+	}
+	return nil
+}
+
+// FormerOutput is a version that a transfer of the job or of an ancestor may have left at a job path, and that the job no longer has there.
+type FormerOutput struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Includes its modification time. Unset if the transfer has removed an input that a resume has restored.
+	Times         *TimeRange `protobuf:"bytes,2,opt,name=times,proto3" json:"times,omitempty"`
+	IsDirectory   bool       `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerOutput) Reset() {
+	*x = FormerOutput{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerOutput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerOutput) ProtoMessage() {}
+
+func (x *FormerOutput) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerOutput.ProtoReflect.Descriptor instead.
+func (*FormerOutput) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FormerOutput) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *FormerOutput) GetTimes() *TimeRange {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+func (x *FormerOutput) GetIsDirectory() bool {
+	if x != nil {
+		return x.IsDirectory
+	}
+	return false
+}
+
+// ContestedDirectory is one that the job has created although another job had too, and in which it has created nothing.
+type ContestedDirectory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	TruePath      []byte                 `protobuf:"bytes,2,opt,name=true_path,json=truePath,proto3" json:"true_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContestedDirectory) Reset() {
+	*x = ContestedDirectory{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContestedDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContestedDirectory) ProtoMessage() {}
+
+func (x *ContestedDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContestedDirectory.ProtoReflect.Descriptor instead.
+func (*ContestedDirectory) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ContestedDirectory) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *ContestedDirectory) GetTruePath() []byte {
+	if x != nil {
+		return x.TruePath
+	}
+	return nil
+}
+
 // DirectoryMove is the host's rename of a directory in a live base, by job paths.
 type DirectoryMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1477,7 +1627,7 @@ type DirectoryMove struct {
 
 func (x *DirectoryMove) Reset() {
 	*x = DirectoryMove{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1639,7 @@ func (x *DirectoryMove) String() string {
 func (*DirectoryMove) ProtoMessage() {}
 
 func (x *DirectoryMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1652,7 @@ func (x *DirectoryMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryMove.ProtoReflect.Descriptor instead.
 func (*DirectoryMove) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DirectoryMove) GetOldPath() []byte {
@@ -1539,7 +1689,7 @@ type UndoneChange struct {
 
 func (x *UndoneChange) Reset() {
 	*x = UndoneChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1701,7 @@ func (x *UndoneChange) String() string {
 func (*UndoneChange) ProtoMessage() {}
 
 func (x *UndoneChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1714,7 @@ func (x *UndoneChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneChange.ProtoReflect.Descriptor instead.
 func (*UndoneChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UndoneChange) GetPath() []byte {
@@ -1699,7 +1849,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1861,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1874,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{18}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -2041,7 +2191,7 @@ type InputManifest struct {
 
 func (x *InputManifest) Reset() {
 	*x = InputManifest{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2203,7 @@ func (x *InputManifest) String() string {
 func (*InputManifest) ProtoMessage() {}
 
 func (x *InputManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2216,7 @@ func (x *InputManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputManifest.ProtoReflect.Descriptor instead.
 func (*InputManifest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{19}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InputManifest) GetId() string {
@@ -2134,7 +2284,7 @@ type InheritedChange struct {
 
 func (x *InheritedChange) Reset() {
 	*x = InheritedChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2296,7 @@ func (x *InheritedChange) String() string {
 func (*InheritedChange) ProtoMessage() {}
 
 func (x *InheritedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2309,7 @@ func (x *InheritedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChange.ProtoReflect.Descriptor instead.
 func (*InheritedChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{20}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InheritedChange) GetPath() []byte {
@@ -2244,7 +2394,7 @@ type VolumeIndex_Object struct {
 
 func (x *VolumeIndex_Object) Reset() {
 	*x = VolumeIndex_Object{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2406,7 @@ func (x *VolumeIndex_Object) String() string {
 func (*VolumeIndex_Object) ProtoMessage() {}
 
 func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2574,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xc1\x04\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xa5\x06\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -2439,7 +2589,18 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x11input_mount_point\x18$ \x01(\x04R\x0finputMountPoint\x12B\n" +
 	"\x0fdirectory_moves\x18% \x03(\v2\x19.gang.jobfs.DirectoryMoveR\x0edirectoryMoves\x125\n" +
 	"\flocked_reads\x18\x82\x01 \x03(\v2\x11.gang.jobfs.EntryR\vlockedReads\x12.\n" +
-	"\x12published_sequence\x18\x83\x01 \x01(\x06R\x11publishedSequence\"E\n" +
+	"\x12published_sequence\x18\x83\x01 \x01(\x06R\x11publishedSequence\x12@\n" +
+	"\x0eformer_outputs\x18\x96\x01 \x03(\v2\x18.gang.jobfs.FormerOutputR\rformerOutputs\x12\"\n" +
+	"\fput_receipts\x18\x97\x01 \x03(\x06R\vputReceipts\x12&\n" +
+	"\x0eclaim_sequence\x18\x98\x01 \x01(\x06R\rclaimSequence\x12T\n" +
+	"\x15contested_directories\x18\x99\x01 \x03(\v2\x1e.gang.jobfs.ContestedDirectoryR\x14contestedDirectories\"r\n" +
+	"\fFormerOutput\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
+	"\x05times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\x05times\x12!\n" +
+	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"G\n" +
+	"\x12ContestedDirectory\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
+	"\ttrue_path\x18\x02 \x01(\fR\btruePath\"E\n" +
 	"\rDirectoryMove\x12\x19\n" +
 	"\bold_path\x18\x01 \x01(\fR\aoldPath\x12\x19\n" +
 	"\bnew_path\x18\x02 \x01(\fR\anewPath\"\xe0\x01\n" +
@@ -2540,7 +2701,7 @@ func file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(Lock_Type)(0),             // 0: gang.jobfs.Lock.Type
 	(*Attributes)(nil),         // 1: gang.jobfs.Attributes
@@ -2559,12 +2720,14 @@ var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(*Lock)(nil),               // 14: gang.jobfs.Lock
 	(*HeldLock)(nil),           // 15: gang.jobfs.HeldLock
 	(*Tree)(nil),               // 16: gang.jobfs.Tree
-	(*DirectoryMove)(nil),      // 17: gang.jobfs.DirectoryMove
-	(*UndoneChange)(nil),       // 18: gang.jobfs.UndoneChange
-	(*Entry)(nil),              // 19: gang.jobfs.Entry
-	(*InputManifest)(nil),      // 20: gang.jobfs.InputManifest
-	(*InheritedChange)(nil),    // 21: gang.jobfs.InheritedChange
-	(*VolumeIndex_Object)(nil), // 22: gang.jobfs.VolumeIndex.Object
+	(*FormerOutput)(nil),       // 17: gang.jobfs.FormerOutput
+	(*ContestedDirectory)(nil), // 18: gang.jobfs.ContestedDirectory
+	(*DirectoryMove)(nil),      // 19: gang.jobfs.DirectoryMove
+	(*UndoneChange)(nil),       // 20: gang.jobfs.UndoneChange
+	(*Entry)(nil),              // 21: gang.jobfs.Entry
+	(*InputManifest)(nil),      // 22: gang.jobfs.InputManifest
+	(*InheritedChange)(nil),    // 23: gang.jobfs.InheritedChange
+	(*VolumeIndex_Object)(nil), // 24: gang.jobfs.VolumeIndex.Object
 }
 var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Attributes.base:type_name -> gang.jobfs.BaseReference
@@ -2581,30 +2744,33 @@ var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	11, // 11: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
 	8,  // 12: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
 	5,  // 13: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
-	22, // 14: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	24, // 14: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
 	0,  // 15: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
 	14, // 16: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
 	10, // 17: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
 	15, // 18: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	19, // 19: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
-	18, // 20: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
-	17, // 21: gang.jobfs.Tree.directory_moves:type_name -> gang.jobfs.DirectoryMove
-	19, // 22: gang.jobfs.Tree.locked_reads:type_name -> gang.jobfs.Entry
-	19, // 23: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
-	3,  // 24: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
-	19, // 25: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	19, // 26: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	7,  // 27: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
-	19, // 28: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	19, // 29: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	21, // 30: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	3,  // 31: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
-	12, // 32: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 19: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
+	20, // 20: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
+	19, // 21: gang.jobfs.Tree.directory_moves:type_name -> gang.jobfs.DirectoryMove
+	21, // 22: gang.jobfs.Tree.locked_reads:type_name -> gang.jobfs.Entry
+	17, // 23: gang.jobfs.Tree.former_outputs:type_name -> gang.jobfs.FormerOutput
+	18, // 24: gang.jobfs.Tree.contested_directories:type_name -> gang.jobfs.ContestedDirectory
+	4,  // 25: gang.jobfs.FormerOutput.times:type_name -> gang.jobfs.TimeRange
+	21, // 26: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
+	3,  // 27: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
+	21, // 28: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	21, // 29: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	7,  // 30: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	21, // 31: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	21, // 32: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	23, // 33: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	3,  // 34: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	12, // 35: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
@@ -2614,15 +2780,15 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 	}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

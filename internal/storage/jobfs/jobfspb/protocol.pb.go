@@ -120,6 +120,7 @@ type Request struct {
 	//	*Request_OpenPipe
 	//	*Request_AbandonWritebacks
 	//	*Request_CloseDescriptor
+	//	*Request_SyncFile
 	Operation isRequest_Operation `protobuf_oneof:"operation"`
 	// With release: the handle was open for writing.
 	ReleasesWriter bool `protobuf:"varint,101,opt,name=releases_writer,json=releasesWriter,proto3" json:"releases_writer,omitempty"`
@@ -516,6 +517,15 @@ func (x *Request) GetCloseDescriptor() bool {
 	return false
 }
 
+func (x *Request) GetSyncFile() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_SyncFile); ok {
+			return x.SyncFile
+		}
+	}
+	return false
+}
+
 func (x *Request) GetReleasesWriter() bool {
 	if x != nil {
 		return x.ReleasesWriter
@@ -690,6 +700,11 @@ type Request_CloseDescriptor struct {
 	CloseDescriptor bool `protobuf:"varint,100,opt,name=close_descriptor,json=closeDescriptor,proto3,oneof"`
 }
 
+type Request_SyncFile struct {
+	// A process calls fsync. Sent only after Response.tracks_closes.
+	SyncFile bool `protobuf:"varint,102,opt,name=sync_file,json=syncFile,proto3,oneof"`
+}
+
 func (*Request_Attach) isRequest_Operation() {}
 
 func (*Request_Detach) isRequest_Operation() {}
@@ -761,6 +776,8 @@ func (*Request_OpenPipe) isRequest_Operation() {}
 func (*Request_AbandonWritebacks) isRequest_Operation() {}
 
 func (*Request_CloseDescriptor) isRequest_Operation() {}
+
+func (*Request_SyncFile) isRequest_Operation() {}
 
 // RangeRequest names a write that waits for a lease, and the writes that the client predicts.
 type RangeRequest struct {
@@ -1405,7 +1422,9 @@ type Create struct {
 	Inode uint64 `protobuf:"varint,6,opt,name=inode,proto3" json:"inode,omitempty"`
 	Time  int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	// The open has O_APPEND and no O_TRUNC.
-	IsForAppends  bool `protobuf:"varint,30,opt,name=is_for_appends,json=isForAppends,proto3" json:"is_for_appends,omitempty"`
+	IsForAppends bool `protobuf:"varint,30,opt,name=is_for_appends,json=isForAppends,proto3" json:"is_for_appends,omitempty"`
+	// For a directory: an earlier system call on the mount has found the name missing.
+	FollowsCheck  bool `protobuf:"varint,31,opt,name=follows_check,json=followsCheck,proto3" json:"follows_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1511,13 @@ func (x *Create) GetTime() int64 {
 func (x *Create) GetIsForAppends() bool {
 	if x != nil {
 		return x.IsForAppends
+	}
+	return false
+}
+
+func (x *Create) GetFollowsCheck() bool {
+	if x != nil {
+		return x.FollowsCheck
 	}
 	return false
 }
@@ -2668,7 +2694,7 @@ var File_internal_storage_jobfs_jobfspb_protocol_proto protoreflect.FileDescript
 const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"-internal/storage/jobfs/jobfspb/protocol.proto\x12\n" +
-	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xf6\r\n" +
+	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\x95\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\aone_way\x18\x02 \x01(\bR\x06oneWay\x12\x14\n" +
@@ -2713,7 +2739,8 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\fprepare_kill\x18* \x01(\bH\x00R\vprepareKill\x12\x1d\n" +
 	"\topen_pipe\x18+ \x01(\rH\x00R\bopenPipe\x12/\n" +
 	"\x12abandon_writebacks\x18, \x01(\bH\x00R\x11abandonWritebacks\x12+\n" +
-	"\x10close_descriptor\x18d \x01(\bH\x00R\x0fcloseDescriptor\x12'\n" +
+	"\x10close_descriptor\x18d \x01(\bH\x00R\x0fcloseDescriptor\x12\x1d\n" +
+	"\tsync_file\x18f \x01(\bH\x00R\bsyncFile\x12'\n" +
 	"\x0freleases_writer\x18e \x01(\bR\x0ereleasesWriterB\v\n" +
 	"\toperation\"\xaa\x01\n" +
 	"\fRangeRequest\x12\x16\n" +
@@ -2770,7 +2797,7 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x0frequired_access\x18\x01 \x01(\rR\x0erequiredAccess\x12\x1a\n" +
 	"\btruncate\x18\x02 \x01(\bR\btruncate\x12\x1f\n" +
 	"\vis_writable\x18\x03 \x01(\bR\n" +
-	"isWritable\"\xf4\x01\n" +
+	"isWritable\"\x99\x02\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12%\n" +
@@ -2779,7 +2806,8 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x0eallow_existing\x18\x05 \x01(\bR\rallowExisting\x12\x14\n" +
 	"\x05inode\x18\x06 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12$\n" +
-	"\x0eis_for_appends\x18\x1e \x01(\bR\fisForAppends\"8\n" +
+	"\x0eis_for_appends\x18\x1e \x01(\bR\fisForAppends\x12#\n" +
+	"\rfollows_check\x18\x1f \x01(\bR\ffollowsCheck\"8\n" +
 	"\n" +
 	"CreateLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
@@ -3028,6 +3056,7 @@ func file_internal_storage_jobfs_jobfspb_protocol_proto_init() {
 		(*Request_OpenPipe)(nil),
 		(*Request_AbandonWritebacks)(nil),
 		(*Request_CloseDescriptor)(nil),
+		(*Request_SyncFile)(nil),
 	}
 	file_internal_storage_jobfs_jobfspb_protocol_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_protocol_proto_msgTypes[23].OneofWrappers = []any{
