@@ -1196,8 +1196,10 @@ type PlanCheckpointRequest struct {
 	// The replica hosts that this cut uses already: by VM, and then that of the directory. The plan keeps each one that
 	// is not empty, silent, down or the host of the first copy.
 	CurrentReplicas []string `protobuf:"bytes,23,rep,name=current_replicas,json=currentReplicas" json:"current_replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Hosts that have been found to be the slow end of a transfer since the previous request.
+	SlowHosts     []string `protobuf:"bytes,31,rep,name=slow_hosts,json=slowHosts" json:"slow_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanCheckpointRequest) Reset() {
@@ -1293,6 +1295,13 @@ func (x *PlanCheckpointRequest) GetCurrentReplicas() []string {
 	return nil
 }
 
+func (x *PlanCheckpointRequest) GetSlowHosts() []string {
+	if x != nil {
+		return x.SlowHosts
+	}
+	return nil
+}
+
 // ReplicaReplacement asks for another host for the second copy of one image.
 type ReplicaReplacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1305,7 +1314,9 @@ type ReplicaReplacement struct {
 	// Never selected, like PlanCheckpointRequest.avoid_hosts.
 	ExcludedHosts []string `protobuf:"bytes,4,rep,name=excluded_hosts,json=excludedHosts" json:"excluded_hosts,omitempty"`
 	// The present replica host still works, so another must also have space for the changes of later cuts.
-	IsOptional    bool `protobuf:"varint,5,opt,name=is_optional,json=isOptional" json:"is_optional,omitempty"`
+	IsOptional bool `protobuf:"varint,5,opt,name=is_optional,json=isOptional" json:"is_optional,omitempty"`
+	// If set, the only permitted answer: an earlier replica host of this cut, whose disk has been charged for the copy before.
+	FormerHost    string `protobuf:"bytes,6,opt,name=former_host,json=formerHost" json:"former_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1373,6 +1384,13 @@ func (x *ReplicaReplacement) GetIsOptional() bool {
 		return x.IsOptional
 	}
 	return false
+}
+
+func (x *ReplicaReplacement) GetFormerHost() string {
+	if x != nil {
+		return x.FormerHost
+	}
+	return ""
 }
 
 type CheckpointPlan struct {
@@ -2646,7 +2664,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\vimage_bytes\x18\x05 \x01(\x04R\n" +
 	"imageBytes\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xc0\x03\n" +
+	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xdf\x03\n" +
 	"\x15PlanCheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12F\n" +
@@ -2657,7 +2675,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x11aborted_operation\x18\x14 \x01(\x04R\x10abortedOperation\x12\"\n" +
 	"\rwas_disk_full\x18\x15 \x01(\bR\vwasDiskFull\x12?\n" +
 	"\freplacements\x18\x1e \x03(\v2\x1b.gang.v1.ReplicaReplacementR\freplacements\x12)\n" +
-	"\x10current_replicas\x18\x17 \x03(\tR\x0fcurrentReplicasJ\x04\b\x16\x10\x17\"\xae\x01\n" +
+	"\x10current_replicas\x18\x17 \x03(\tR\x0fcurrentReplicas\x12\x1d\n" +
+	"\n" +
+	"slow_hosts\x18\x1f \x03(\tR\tslowHostsJ\x04\b\x16\x10\x17\"\xcf\x01\n" +
 	"\x12ReplicaReplacement\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x19\n" +
 	"\x04rank\x18\x02 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04rank\x12\x1d\n" +
@@ -2665,7 +2685,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12%\n" +
 	"\x0eexcluded_hosts\x18\x04 \x03(\tR\rexcludedHosts\x12\x1f\n" +
 	"\vis_optional\x18\x05 \x01(\bR\n" +
-	"isOptional\"\xd1\x02\n" +
+	"isOptional\x12\x1f\n" +
+	"\vformer_host\x18\x06 \x01(\tR\n" +
+	"formerHost\"\xd1\x02\n" +
 	"\x0eCheckpointPlan\x12/\n" +
 	"\x05delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12#\n" +
 	"\rrank_replicas\x18\x02 \x03(\tR\frankReplicas\x12+\n" +

@@ -2664,9 +2664,12 @@ type PendingCopy struct {
 	// Report.transferred_bytes for the rank's image alone, or 0 if that is unknown.
 	TransferredBytes uint64 `protobuf:"varint,4,opt,name=transferred_bytes,json=transferredBytes" json:"transferred_bytes,omitempty"`
 	// Set if the replica host has failed. The images then wait for a Redirect.
-	Failure       *Failure `protobuf:"bytes,5,opt,name=failure" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failure *Failure `protobuf:"bytes,5,opt,name=failure" json:"failure,omitempty"`
+	// What the replica host has acknowledged since it was chosen, and an estimate of what it still lacks.
+	SentBytes      uint64 `protobuf:"varint,6,opt,name=sent_bytes,json=sentBytes" json:"sent_bytes,omitempty"`
+	RemainingBytes uint64 `protobuf:"varint,7,opt,name=remaining_bytes,json=remainingBytes" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PendingCopy) Reset() {
@@ -2732,6 +2735,20 @@ func (x *PendingCopy) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *PendingCopy) GetSentBytes() uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *PendingCopy) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
 }
 
 type RankExit struct {
@@ -3355,14 +3372,17 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x10needs_prestaging\x18Z \x01(\bR\x0fneedsPrestaging\x12Q\n" +
 	"\x12publication_demand\x18\x82\x06 \x01(\x0e2!.gang.worker.v1.PublicationDemandR\x11publicationDemand\x12%\n" +
 	"\x0eis_output_held\x18\x83\x06 \x01(\bR\fisOutputHeld\x12C\n" +
-	"\x0epending_copies\x18\x86\x03 \x03(\v2\x1b.gang.worker.v1.PendingCopyR\rpendingCopies\"\xbe\x01\n" +
+	"\x0epending_copies\x18\x86\x03 \x03(\v2\x1b.gang.worker.v1.PendingCopyR\rpendingCopies\"\x86\x02\n" +
 	"\vPendingCopy\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12+\n" +
 	"\x11transferred_bytes\x18\x04 \x01(\x04R\x10transferredBytes\x121\n" +
-	"\afailure\x18\x05 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\"\xff\x01\n" +
+	"\afailure\x18\x05 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x06 \x01(\x04R\tsentBytes\x12'\n" +
+	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"\xff\x01\n" +
 	"\bRankExit\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\x05R\x04code\x12 \n" +
