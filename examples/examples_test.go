@@ -72,6 +72,16 @@ func TestExamples(t *testing.T) {
 		}
 	})
 
+	t.Run("model output does not depend on deferred memory", func(t *testing.T) {
+		for _, dirtyPercent := range []string{"0", "37", "100"} {
+			arguments := []string{model, "--steps", "23", "--step-ms", "0", "--memory-mib", "19", "--sweep-mib", "3", "--dirty-percent", dirtyPercent}
+			expected, actual := runJob(t, 2, nil, arguments...), runJob(t, 2, nil, append(arguments, "--defer-memory")...)
+			if difference := cmp.Diff(expected, actual); difference != "" || expected.ExitCode != 0 {
+				t.Errorf("with %s%% dirty, the exit code is %d, and the runs differ by:\n%s", dirtyPercent, expected.ExitCode, difference)
+			}
+		}
+	})
+
 	t.Run("model conserves mass", func(t *testing.T) {
 		output := runJob(t, 2, nil, model, "--steps", "200", "--sleep", "--step-ms", "0", "--memory-mib", "0", "--timestamps")
 		var elevations []float64

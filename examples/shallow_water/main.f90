@@ -9,9 +9,10 @@ program shallow_water
   use options
   use output
   use physics
+  use posix, only: catch_stop_signal, stop_signal_number
 !$ use omp_lib, only: omp_set_num_threads
   implicit none
-  integer :: step, thread_level, variable_length
+  integer :: step, last_step, thread_level, variable_length
   real(real64) :: wind, work_start = 0, work_end = 0, physics_start = 0, physics_seconds = 0
 
   ! OpenMP's default is a thread for every CPU, in every rank. Threads are used only on request.
@@ -20,6 +21,8 @@ program shallow_water
 
   call MPI_Init_thread(MPI_THREAD_FUNNELED, thread_level)
   call parse_options()
+  last_step = step_count
+  if (stops_at_signal) call catch_stop_signal()
   call decompose_domain()
   call initialize_dynamics()
   call initialize_physics()
@@ -35,7 +38,10 @@ program shallow_water
     if (rank_time_interval > 0) physics_seconds = physics_seconds + (MPI_Wtime() - physics_start)
     call transpose_scratch()
     call advance_dynamics(wind)
-    if (is_due(report_interval)) call write_report(step)
+    if (is_due(report_interval)) then
+      call write_report(step)
+      if (stops_at_signal) call agree_on_stop()
+    end if
     if (is_due(history_interval)) then
       call write_history(step)
       call write_restart()
@@ -45,6 +51,7 @@ program shallow_water
       call write_rank_time(step, physics_seconds)
       physics_seconds = 0
     end if
+    if (step == last_step) exit
   end do
 
   call close_output()
@@ -55,7 +62,15 @@ contains
   logical function is_due(interval)
     integer, intent(in) :: interval
     is_due = .false.
-    if (interval > 0) is_due = mod(step, interval) == 0 .or. step == step_count
+    if (interval > 0) is_due = mod(step, interval) == 0 .or. step == last_step
   end function
+
+  ! The output then equals that of a run with --steps set to this step.
+  subroutine agree_on_stop()
+    logical :: has_signal, stops
+    has_signal = stop_signal_number /= 0
+    call MPI_Allreduce(has_signal, stops, 1, MPI_LOGICAL, MPI_LOR, MPI_COMM_WORLD)
+    if (stops) last_step = step
+  end subroutine
 
 end program

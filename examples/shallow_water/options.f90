@@ -21,6 +21,7 @@ module options
   integer, public, protected :: history_interval = 50
   integer, public, protected :: rank_time_interval = 0
   logical, public, protected :: writes_timestamps = .false., writes_work_times = .false.
+  logical, public, protected :: defers_memory = .false., stops_at_signal = .false.
 
   character(*), parameter :: usage(*) = [character(100) :: &
     'Usage: shallow_water [OPTION]...', &
@@ -32,6 +33,8 @@ module options
     '  --memory-mib N         memory of each rank, besides the grid (16)', &
     '  --dirty-percent P      share of that memory that keeps changing (40)', &
     '  --sweep-mib N          most memory rewritten in one step (64)', &
+    '  --defer-memory         the same output without that memory, which is computed at the end', &
+    '  --stop-at-signal       after SIGUSR2, make the next step with a report the last', &
     '  --transpose-mib N      scratch data of each rank in an Alltoall in every step (0)', &
     '  --tile N               grid points along each side of the tile of a rank (24)', &
     '  --solver-iterations N  each has two Allreduces and one halo exchange (12)', &
@@ -58,6 +61,8 @@ contains
       case ('--memory-mib');        memory_mebibytes = read_integer(0, 1048576)
       case ('--dirty-percent');     dirty_percent = read_real(0, 100)
       case ('--sweep-mib');         sweep_mebibytes = read_integer(1, 1048576)
+      case ('--defer-memory');      defers_memory = .true.
+      case ('--stop-at-signal');    stops_at_signal = .true.
       case ('--transpose-mib');     transpose_mebibytes = read_integer(0, 1024)
       case ('--tile');              tile_size = read_integer(4, 2048)
       case ('--solver-iterations'); solver_iterations = read_integer(4, 10000)

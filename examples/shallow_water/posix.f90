@@ -3,7 +3,9 @@ module posix
   use, intrinsic :: iso_c_binding
   implicit none
   private
-  public :: timespec, get_wall_time, sleep_seconds, unlink_file
+  public :: timespec, get_wall_time, sleep_seconds, unlink_file, catch_stop_signal
+
+  integer(c_int), public, protected, volatile :: stop_signal_number = 0
 
   type, bind(c) :: timespec
     integer(c_long) :: seconds, nanoseconds
@@ -25,6 +27,12 @@ module posix
       import
       character(kind=c_char), intent(in) :: path(*)
     end function
+
+    type(c_funptr) function c_signal(number, handler) bind(c, name='signal')
+      import
+      integer(c_int), value :: number
+      type(c_funptr), value :: handler
+    end function
   end interface
 
 contains
@@ -44,6 +52,18 @@ contains
   subroutine unlink_file(path)
     character(*), intent(in) :: path
     if (c_unlink(path // c_null_char) /= 0) error stop 'cannot unlink ' // path
+  end subroutine
+
+  ! Makes SIGUSR2 set stop_signal_number.
+  subroutine catch_stop_signal()
+    integer(c_int), parameter :: sigusr2 = 12
+    type(c_funptr) :: previous_handler
+    previous_handler = c_signal(sigusr2, c_funloc(record_stop_signal))
+  end subroutine
+
+  subroutine record_stop_signal(number) bind(c)
+    integer(c_int), value :: number
+    stop_signal_number = number
   end subroutine
 
 end module
