@@ -132,3 +132,11 @@ The last hosts had 1.8 to 2.1 of their 4 cores stolen. In the fourth run a host 
 | No full-size run has verified output | Four attempts | Disks of 32 GiB, or one spare host for every 15; a job of 20 minutes; about 1,000 core-hours with plain MPI's run |
 
 The space check of 86377d15 has not run at this size.
+
+## Questions for the fifth run
+
+`night --runs sequence` takes the job through a move, an outage and a host failure as early as it is ready for each, and then stops it. The model's `--defer-memory` gives the same output, with the checksum of all memory, on one machine.
+
+1. On nine machines first: does that sequence end with plain MPI's output on these disks, with default flags? One machine has too little disk for six such ranks, and no independent links.
+   Are machines of one or two cores fast enough as hosts for copies?
+2. At full size: does it end with verified output, and where does its time go beside plain MPI?

@@ -14,6 +14,7 @@ import (
 const (
 	causeBlackout   = "blackout"
 	causeRestart    = "restart"
+	causeOutage     = "outage"
 	causePrecopy    = "pre-copy"
 	causeCheckpoint = "checkpoint"
 	causeOther      = "other"
@@ -67,6 +68,8 @@ func (r runResult) attributeStep(job jobResult, step timeRange) string {
 	switch {
 	case job.hasOperation(recoveryEvents, step):
 		return causeRestart
+	case job.hasOperation(outageEvents, step):
+		return causeOutage
 	case slices.ContainsFunc(job.events, func(event harness.Event) bool {
 		blackout := time.Duration(event.BlackoutSeconds * float64(time.Second))
 		return event.Type == "migration_completed" && step.overlaps(timeRange{event.Time.Add(-blackout), event.Time})

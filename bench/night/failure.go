@@ -27,12 +27,20 @@ func (g *gangNode) injectFailure(ctx context.Context, origin time.Time) (planned
 			return planned, err
 		}
 	}
-	if planned, err = nodes.BroadcastValue(g.peers, planned); err != nil || planned.Host != nodes.GetHostName(g.nodeIndex) {
+	if planned, err = nodes.BroadcastValue(g.peers, planned); err != nil {
 		return planned, err
 	}
-	err = g.LosePower()
-	harness.SleepUntil(ctx, time.Now().Add(min(nightplan.RebootTime, g.duration/2)))
-	return planned, errors.Join(err, g.Reboot())
+	return planned, g.applyFailure(ctx, planned, min(nightplan.RebootTime, g.duration/2))
+}
+
+// applyFailure returns at once on all other nodes than the failed one.
+func (g *gangNode) applyFailure(ctx context.Context, planned failure, duration time.Duration) error {
+	if planned.Host != nodes.GetHostName(g.nodeIndex) {
+		return nil
+	}
+	err := g.LosePower()
+	harness.SleepUntil(ctx, time.Now().Add(duration))
+	return errors.Join(err, g.Reboot())
 }
 
 func (g *gangNode) selectFailure(ctx context.Context, origin time.Time) (failure, error) {

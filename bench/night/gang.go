@@ -88,11 +88,16 @@ func (g *gangNode) runJobs(ctx context.Context, result *runResult) (err error) {
 		return err
 	}
 	result.origin = s.Origin
-	running := g.startNoise(ctx, g.run.mode, s, g.runLoad)
-	if g.run.hasFailure {
-		if result.failure, err = g.injectFailure(ctx, s.Origin); err != nil {
-			return err
-		}
+	var running *noise
+	if g.run.isFaultSequence {
+		sequence := faultSequence{gangNode: g, schedule: s}
+		err = sequence.run(ctx, jobContext)
+		running, result.failure = sequence.noise, sequence.failure
+	} else if running = g.startNoise(ctx, g.run.mode, s, g.runLoad); g.run.hasFailure {
+		result.failure, err = g.injectFailure(ctx, s.Origin)
+	}
+	if err != nil {
+		return errors.Join(err, context.Cause(jobContext))
 	}
 	if err := jobs.Wait(); err != nil {
 		return err
@@ -111,7 +116,11 @@ func (g *gangNode) listRunArguments(jobIndex int) []string {
 	if g.ranksPerVM > 1 {
 		arguments = append(arguments, "--ranks-per-vm", strconv.Itoa(g.ranksPerVM))
 	}
-	return slices.Concat(arguments, g.runFlags, []string{"--", g.model}, g.listModelArguments(g.stepCount))
+	modelArguments := g.listModelArguments(g.stepCount)
+	if g.run.isFaultSequence {
+		modelArguments = append(g.listModelArguments(unlimitedStepCount), "--stop-at-signal")
+	}
+	return slices.Concat(arguments, g.runFlags, []string{"--", g.model}, modelArguments)
 }
 
 // runJob takes the step times from the job's log, which holds only the history that survived.
@@ -122,7 +131,9 @@ func (g *gangNode) runJob(ctx context.Context, jobIndex int, stderr *jobOutput, 
 		return err
 	}
 	command.Stderr, result.submit = stderr, time.Now()
-	if err := command.Run(); err != nil {
+	err = command.Run()
+	// Unlike the log, this has the steps that were rolled back.
+	if err := errors.Join(err, os.WriteFile(g.getResultPath(g.run, name+"-all.steps"), []byte(stderr.String()), 0o644)); err != nil {
 		return fmt.Errorf("job %s: %w: %s", name, err, harness.GetTail([]byte(stderr.String())))
 	}
 	logs, logged := g.Client.NewCommand(ctx, "logs", name), newJobOutput()

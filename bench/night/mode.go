@@ -23,6 +23,7 @@ const runsUsage = "comma-separated `list`" + ` of MODE[:LEVEL][@BINARY], after a
   zones     gang under noise, with neither remedies nor periodic checkpoints
   episodes  gang under each kind of noise in turn, from outside and from a batch job
   moves     gang under real-time load on all CPUs of one host after the other
+  sequence  gang through a move, an outage and a host failure, one after the other; it ends after them, and sets --steps
   files     gang running file_speed, from the model's directory, in place of the model
 LEVEL replaces the night's noise with calibrated noise: light, heavy, or a coverage from 0.01 to 1`
 
@@ -34,6 +35,7 @@ const (
 	episodeSeries
 	moveSeries
 	calibratedNoise
+	singleEpisode
 )
 
 // mode is what a run has of the night.
@@ -42,6 +44,7 @@ type mode struct {
 	noise                    noisePattern
 	hasFailure, hasOnlyZones bool
 	measuresFiles            bool
+	isFaultSequence          bool
 	hasStaticCPUSets         bool
 	// noiseCoverage is that of calibratedNoise.
 	noiseCoverage float64
@@ -85,6 +88,7 @@ var modes = map[string]mode{
 	"files":    {measuresFiles: true},
 	"episodes": {noise: episodeSeries},
 	"moves":    {noise: moveSeries},
+	"sequence": {noise: singleEpisode, isFaultSequence: true},
 }
 
 // parseMode parses MODE[:LEVEL].

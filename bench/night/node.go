@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
 	"github.com/gang-cluster/gang/bench/internal/nodes"
@@ -61,7 +62,7 @@ func (n *node) runSeries(ctx context.Context, s *series) error {
 		if err == nil && n.isControl() && !run.measuresFiles {
 			err = errors.Join(os.WriteFile(n.getResultPath(run, getJobName(0)+".out"), []byte(result.jobs[0].stdout), 0o644), s.addRun(result))
 		}
-		if err == nil && n.stepCount == 0 {
+		if err == nil && (n.stepCount == 0 || run.isFaultSequence) {
 			err = n.agreeOnStepCount(result)
 		}
 		if err != nil {
@@ -77,10 +78,14 @@ func (n *node) runSeries(ctx context.Context, s *series) error {
 	return s.appendToTable(n.tablePath, n.seed)
 }
 
-func (n *node) agreeOnStepCount(quiet runResult) (err error) {
-	if n.isControl() {
+func (n *node) agreeOnStepCount(run runResult) (err error) {
+	if n.isControl() && run.isFaultSequence {
+		n.stepCount = len(run.jobs[0].steps) - 1
+		fmt.Printf("on one machine, %d ranks with these arguments must print %s: %s --defer-memory\n",
+			n.rankCount, n.getResultPath(run.runSpec, getJobName(0)+".out"), strings.Join(n.listModelArguments(n.stepCount), " "))
+	} else if n.isControl() {
 		// The first step of a large rank takes seconds, which would dominate a mean.
-		n.stepCount = int(math.Ceil(n.duration.Seconds() / harness.GetQuantile(quiet.jobs[0].steps.ListSeconds(), 0.5)))
+		n.stepCount = int(math.Ceil(n.duration.Seconds() / harness.GetQuantile(run.jobs[0].steps.ListSeconds(), 0.5)))
 	}
 	n.stepCount, err = nodes.BroadcastValue(n.peers, n.stepCount)
 	return err

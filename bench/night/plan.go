@@ -44,6 +44,8 @@ func (o options) planEpisodes(m mode) []episode {
 		return o.listEpisodeSeries()
 	case moveSeries:
 		return o.listMoveSeries()
+	case singleEpisode:
+		return []episode{{HostIndex: int(o.seed) % o.hostCount, Kind: harness.KindAllCPUs, Slowdown: nightplan.RealTimeSlowdown, End: o.episodeDuration}}
 	default:
 		return nil
 	}

@@ -35,7 +35,7 @@ func (n *node) recordSteps(run runSpec, jobIndex int, stderr string) (harness.St
 	if err := os.WriteFile(n.getResultPath(run, getJobName(jobIndex)+".steps"), []byte(stderr), 0o644); err != nil {
 		return nil, err
 	}
-	if !run.isTruncated && len(steps) != n.stepCount+1 {
+	if !run.isTruncated && !run.isFaultSequence && len(steps) != n.stepCount+1 {
 		return nil, fmt.Errorf("job %d printed the times of %d steps, expected %d", jobIndex, len(steps)-1, n.stepCount)
 	}
 	return steps, nil
@@ -54,6 +54,7 @@ type operationEvents struct {
 var (
 	saveEvents     = operationEvents{"checkpoint_started", []string{"checkpoint_committed", "checkpoint_aborted", "job_restarted", "job_ended"}}
 	moveEvents     = operationEvents{"migration_started", []string{"migration_completed", "migration_aborted", "job_restarted", "job_ended"}}
+	outageEvents   = operationEvents{"outage_started", []string{"outage_ended", "job_restarted", "job_ended"}}
 	recoveryEvents = operationEvents{"job_restarted", []string{"job_recovered", "job_ended"}}
 )
 
@@ -81,9 +82,9 @@ type timeRange struct {
 	start, end time.Time
 }
 
-// listDisturbances returns every save, move, recovery and noise episode of job.
+// listDisturbances returns every save, move, outage, recovery and noise episode of job.
 func (r runResult) listDisturbances(job jobResult) (ranges []timeRange) {
-	for _, kind := range []operationEvents{saveEvents, moveEvents, recoveryEvents} {
+	for _, kind := range []operationEvents{saveEvents, moveEvents, outageEvents, recoveryEvents} {
 		for _, o := range listOperations(job.events, kind) {
 			ranges = append(ranges, timeRange{o.start.Time, o.end.Time})
 		}

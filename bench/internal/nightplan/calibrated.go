@@ -18,8 +18,8 @@ const (
 	blockHotEpisodeCount = 4
 	// durationSigma is the standard deviation of the logarithm of a duration.
 	durationSigma = 0.7
-	// realTimeSlowdown takes 80% of a CPU. With 67%, a coverage of 0.9 cost a memory-bound model only 23%.
-	realTimeSlowdown = 4
+	// RealTimeSlowdown takes 80% of a CPU. With 67%, a coverage of 0.9 cost a memory-bound model only 23%.
+	RealTimeSlowdown = 4
 )
 
 // Only a move cures harness.KindAllCPUs, which is a third of all episodes.
@@ -46,7 +46,7 @@ func (n Night) DrawCalibratedEpisodes(coverage float64, medianDuration, horizon 
 				idleTime := time.Duration(float64(duration) * (1/coverage - 1))
 				start := periodStart + time.Duration(random.Float64()*float64(idleTime))
 				episodes = append(episodes, Episode{
-					HostIndex: hostIndexes[index], IsCommodity: kinds == batchKinds, Kind: kinds[kindIndex], Slowdown: realTimeSlowdown, Start: start, End: start + duration,
+					HostIndex: hostIndexes[index], IsCommodity: kinds == batchKinds, Kind: kinds[kindIndex], Slowdown: RealTimeSlowdown, Start: start, End: start + duration,
 				})
 				periodStart += duration + idleTime
 			}

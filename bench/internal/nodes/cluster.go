@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -101,21 +102,33 @@ func (m *Member) checkHostsReady(ctx context.Context) error {
 // LosePower kills the agent. The peers get no reset for its connections, because the host can send nothing until Reboot.
 func (m *Member) LosePower() error {
 	defer m.daemon.Stop(syscall.SIGKILL)
-	return m.changeBlackhole("add")
+	return m.Disconnect()
 }
 
 // Reboot must follow LosePower, because the new agent removes its predecessor's cgroups.
-func (m *Member) Reboot() error { return errors.Join(m.changeBlackhole("delete"), m.startAgent()) }
+func (m *Member) Reboot() error { return errors.Join(m.Reconnect(), m.startAgent()) }
+
+// Disconnect discards what the host sends, until Reconnect.
+func (m *Member) Disconnect() error { return m.changeBlackhole("add") }
+
+// Reconnect ends Disconnect.
+func (m *Member) Reconnect() error { return m.changeBlackhole("delete") }
 
 // changeBlackhole adds or deletes rules that discard all packets to the other nodes.
 func (m *Member) changeBlackhole(verb string) error {
-	var lines []string
+	var lines strings.Builder
 	for nodeIndex, address := range m.Peers.Addresses {
 		if nodeIndex != m.Peers.Index {
-			lines = append(lines, "ip rule "+verb+" blackhole to "+address)
+			fmt.Fprintln(&lines, "rule", verb, "blackhole to", address)
 		}
 	}
-	return RunCommands(lines...)
+	// A process for each of hundreds of rules would spread the fault over seconds.
+	command := exec.Command("ip", "-batch", "-")
+	command.Stdin = strings.NewReader(lines.String())
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("ip rule %s: %w: %s", verb, err, output)
+	}
+	return nil
 }
 
 // Stop ends the daemon and removes its data.
