@@ -31,6 +31,7 @@ type member struct {
 	channels      *channels
 	waits         waitTracker
 	untimed       untimedTracker
+	steps         stepTimer
 	// memoryBytes is the anonymous memory of the rank's processes.
 	memoryBytes atomic.Uint64
 	// earlierTaskFailureCount comes from the image from which the rank was restored.
@@ -208,5 +209,6 @@ func (r *Rank) sampleMember(m *member) *stragglerpb.RankSample {
 	sample.Rank, sample.CoreNoise = uint32(m.rank), float32(m.slot.GetCoreNoise())
 	sample.DirectoryWaitNanoseconds = r.mount.GetWaitTime().Nanoseconds()
 	r.addWaitState(m, pid, sample)
+	m.steps.recordSample(sample)
 	return sample
 }

@@ -65,7 +65,8 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 		m.memoryBytes.Store(usedBytes)
 		isGrowing := usedBytes >= peakBytes+minGrowthBytes
 		if usedBytes > peakBytes {
-			host.Staging.Populate(r.ctx, host.stagingDemand.Add(usedBytes-peakBytes))
+			// Populating takes seconds. A sample that waited for it would make growing memory seem settled, and too small for a presave.
+			go host.Staging.Populate(r.ctx, host.stagingDemand.Add(usedBytes-peakBytes))
 			peakBytes = usedBytes
 		}
 		isCollapseDue := checkpointCount > 2*collapsedCount || checkpointCount > collapsedCount && time.Since(collapseTime) >= minCollapseInterval

@@ -2,6 +2,7 @@ package rank
 
 import (
 	"context"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
@@ -33,11 +34,33 @@ func (r *Rank) ScanForPrestaging(ctx context.Context, writer sparse.Writer) (wor
 }
 
 // Prestage implements worker.Prestager.
-func (r *Rank) Prestage(ctx context.Context, scanned worker.Snapshot) error {
+func (r *Rank) Prestage(ctx context.Context, scanned worker.Snapshot, deadline time.Time) error {
 	if machine := scanned.(*snapshot).machine; machine != nil {
-		return machine.Prestage(ctx)
+		return machine.Prestage(ctx, deadline)
 	}
 	return nil
+}
+
+// GetUnsampledBytes implements worker.ScannedSnapshot.
+func (s *snapshot) GetUnsampledBytes() uint64 {
+	if s.machine == nil {
+		return 0
+	}
+	return s.machine.GetUnsampledBytes()
+}
+
+// ObserveSweep implements worker.ScannedSnapshot.
+func (s *snapshot) ObserveSweep(ctx context.Context, deadline time.Time) {
+	if s.machine != nil {
+		s.machine.ObserveSweep(ctx, deadline)
+	}
+}
+
+// OmitPagesBeyond implements worker.ScannedSnapshot.
+func (s *snapshot) OmitPagesBeyond(maxBytes uint64) {
+	if s.machine != nil {
+		s.machine.OmitPagesBeyond(maxBytes)
+	}
 }
 
 // DropPrestaged implements worker.Prestager.

@@ -201,6 +201,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 		FreedRanges:       &vm.FreedRanges{},
 		BeginFreeze:       func() { r.endpoint.BeginFreeze() },
 		CountFlagChanges:  func() uint64 { return r.endpoint.CountOtherSyscalls() },
+		GetStepTime:       r.estimateStepTime,
 		EndFreeze:         func() { r.endpoint.EndFreeze() },
 	}
 	if r.isShared() {

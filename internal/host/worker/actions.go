@@ -154,10 +154,10 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 		}
 		return j.scanMemory(current, command.GetScan(), result)
 	case sequencer.ObserveMemory:
-		return observeMemory(current)
+		return j.observeMemory(current)
 	case sequencer.PresaveImages:
 		if command.GetPresave().Prestages {
-			return prestageMemory(current)
+			return j.prestageMemory(current)
 		}
 		return j.runDetachably(current, func() error { return j.presaveImages(current, command, result) })
 	case sequencer.ProbeSource:

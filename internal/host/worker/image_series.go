@@ -80,12 +80,6 @@ func (s *imageSeries) fork(rank Rank) (forked *imageSeries, err error) {
 	return forked, err
 }
 
-func (s *imageSeries) hasBase() bool {
-	s.baseMu.Lock()
-	defer s.baseMu.Unlock()
-	return s.base != nil
-}
-
 func (s *imageSeries) setHolders(addresses ...string) {
 	s.baseMu.Lock()
 	defer s.baseMu.Unlock()

@@ -31,8 +31,8 @@ type operation struct {
 	series map[int]*rankSeries
 	// changedBytes is the changed memory of all ranks at the start of a presave.
 	changedBytes uint64
-	// hasScannedForPrestaging is set from the first of the two scans on.
-	hasScannedForPrestaging bool
+	// hasFinalScan is set while series holds a scan for prestaging that needs no observation and no second scan.
+	hasFinalScan bool
 	// probeReference names the image that a migration's source serves for Probe.
 	probeReference []byte
 	// rescueStore is set on the source of a rescue.
@@ -107,6 +107,7 @@ func (o *operation) releaseSeries() {
 		series.images.release()
 	}
 	clear(o.series)
+	o.hasFinalScan = false
 }
 
 // release frees what the operation holds.

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -12,6 +13,25 @@ import (
 // minPresaveShortfall is the lack of staging memory from which a presave is worth its delay of the cut.
 // The pause writes a smaller excess to the local disk in about a second.
 const minPresaveShortfall = 256 << 20
+
+const (
+	// An observation and prestaging each wait for one sweep, and for at most these shares of the time until the hold.
+	observationTimeDivisor = 4
+	prestagingTimeDivisor  = 2
+	// The coordinator reserves a third of the interval for the first cuts, and for later ones as much as those took. So a wait
+	// that is limited to half of that third cannot outgrow its reservation.
+	maxSweepIntervalDivisor = 6
+)
+
+// ScannedSnapshot is a Snapshot from Rank.Presave or Prestager.ScanForPrestaging.
+type ScannedSnapshot interface {
+	// GetUnsampledBytes returns the memory that no earlier snapshot had seen.
+	GetUnsampledBytes() uint64
+	// ObserveSweep returns when a second scan can tell the memory that keeps changing from the rest, or at deadline.
+	ObserveSweep(ctx context.Context, deadline time.Time)
+	// OmitPagesBeyond leaves all but about maxBytes of the changes to the cut.
+	OmitPagesBeyond(maxBytes uint64)
+}
 
 // StagingMemory describes the staging memory of a host, in bytes.
 type StagingMemory struct {
@@ -50,14 +70,33 @@ func (j *job) scanForPresave(current *operation) error {
 	})
 }
 
-func observeMemory(current *operation) error {
-	if len(current.series) > 0 {
-		select {
-		case <-time.After(workerpb.ObservationTime):
-		case <-current.ctx.Done():
+// observeMemory lets each rank make one sweep over its changing memory between two scans.
+func (j *job) observeMemory(current *operation) error {
+	if len(current.series) == 0 || current.hasFinalScan {
+		return current.ctx.Err()
+	}
+	var observers sync.WaitGroup
+	deadline := j.computeSweepDeadline(observationTimeDivisor)
+	for _, series := range current.series {
+		if scanned, ok := series.images.snapshot.(ScannedSnapshot); ok {
+			observers.Go(func() { scanned.ObserveSweep(current.ctx, deadline) })
 		}
 	}
+	select {
+	case <-time.After(workerpb.ObservationTime):
+	case <-current.ctx.Done():
+	}
+	observers.Wait()
 	return current.ctx.Err()
+}
+
+// computeSweepDeadline returns how long a cut may wait for a sweep: 1/divisor of the time until the hold.
+func (j *job) computeSweepDeadline(divisor time.Duration) time.Time {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	now := time.Now()
+	workAtRisk, remaining, _ := j.sequencer.GetWorkAtRisk(now)
+	return now.Add(min(remaining/divisor, (workAtRisk+remaining)/maxSweepIntervalDivisor))
 }
 
 // presaveImages pins its images provisionally, because the replica hosts would otherwise collect their blocks before the cut.
@@ -67,6 +106,9 @@ func (j *job) presaveImages(current *operation, command *workerpb.Command, resul
 	saver.pin = j.config.pinProvisionally
 	spareBytes := j.measureSpareBytes(current, step.Plan)
 	for index, series := range current.series {
+		if scanned, ok := series.images.snapshot.(ScannedSnapshot); ok {
+			scanned.OmitPagesBeyond(spareBytes)
+		}
 		if pendingBytes := series.images.countPendingBytes(); pendingBytes > spareBytes {
 			j.logger.Debug("presave skips a rank for lack of disk space", "rank", index, "bytes", pendingBytes, "spare_bytes", spareBytes)
 			series.images.discard()

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,14 +14,17 @@ import (
 // writes. journal/short-pauses.md has the measurements.
 const minPrestagedBytes = 1 << 30
 
+// minObservedBytes is the new memory of a VM from which it pays to find the stable part, which the pause would otherwise copy.
+const minObservedBytes = 256 << 20
+
 // Prestager is a Rank that can copy its changed memory into staging memory before it is frozen.
 type Prestager interface {
 	// EstimateCopiedBytes returns what a cut will copy for each MPI rank of the VM. It may be called at any time.
 	EstimateCopiedBytes() uint64
 	// ScanForPrestaging is Presave for a snapshot that is discarded, after Prestage or instead of it.
 	ScanForPrestaging(ctx context.Context, writer sparse.Writer) (Snapshot, error)
-	// Prestage returns when the rank should be frozen. It and DropPrestaged may overlap the rank's other methods.
-	Prestage(ctx context.Context, scanned Snapshot) error
+	// Prestage returns when the rank should be frozen, or at deadline. It and DropPrestaged may overlap the rank's other methods.
+	Prestage(ctx context.Context, scanned Snapshot, deadline time.Time) error
 	DropPrestaged()
 }
 
@@ -32,18 +36,15 @@ func (j *job) listPrestagedMembers() []*member {
 	})
 }
 
-// scanForPrestaging runs twice. The first scan is only for ranks without an earlier capture, which tells the memory that
-// keeps changing from the rest. A rank that cannot be scanned is left to the cut.
+// scanForPrestaging runs twice, around an observation. Both are skipped after the first scan if earlier captures have already told
+// the memory that keeps changing from the rest. A rank that cannot be scanned is left to the cut.
 func (j *job) scanForPrestaging(current *operation) error {
-	if err := j.checkNoDetachedSave(); err != nil {
+	if err := j.checkNoDetachedSave(); err != nil || current.hasFinalScan {
 		return err
 	}
 	members := j.listPrestagedMembers()
-	if !current.hasScannedForPrestaging {
-		members = slices.DeleteFunc(members, func(m *member) bool { return m.images.hasBase() })
-	}
-	current.hasScannedForPrestaging = true
 	current.beginCheckpointSeries(members)
+	current.hasFinalScan = true
 	return forEachMember(current.ctx, members, func(ctx context.Context, m *member) error {
 		prestager := m.Rank.(Prestager)
 		snapshot, err := prestager.ScanForPrestaging(ctx, m.images)
@@ -53,18 +54,22 @@ func (j *job) scanForPrestaging(current *operation) error {
 		}
 		m.images.snapshot = snapshot
 		current.update(func() {
+			if scanned, ok := snapshot.(ScannedSnapshot); ok && scanned.GetUnsampledBytes() >= minObservedBytes {
+				current.hasFinalScan = false
+			}
 			current.series[m.index].prestager, current.cleanups = prestager, append(current.cleanups, prestager.DropPrestaged)
 		})
 		return nil
 	})
 }
 
-func prestageMemory(current *operation) error {
+func (j *job) prestageMemory(current *operation) error {
 	defer current.releaseSeries()
+	deadline := j.computeSweepDeadline(prestagingTimeDivisor)
 	tasks, ctx := errgroup.WithContext(current.ctx)
 	for _, series := range current.series {
 		if series.prestager != nil {
-			tasks.Go(func() error { return series.prestager.Prestage(ctx, series.images.snapshot) })
+			tasks.Go(func() error { return series.prestager.Prestage(ctx, series.images.snapshot, deadline) })
 		}
 	}
 	return tasks.Wait()

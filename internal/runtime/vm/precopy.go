@@ -126,7 +126,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, options 
 	if err := c.findSharing(ctx); err != nil {
 		return nil, err
 	}
-	options.Live, options.OmitsPages = true, true
+	options.Live, options.OmitsPages, options.GetStepTime = true, true, vm.config.GetStepTime
 	for _, p := range c.processes {
 		options.Sharing = p.sharing
 		options.Freeze = func(ctx context.Context, visit func([]memory.Mapping)) error {

@@ -101,6 +101,8 @@ type Config struct {
 	// BeginFreeze and EndFreeze, if set, bracket the brief freeze that Precopy makes. They let the
 	// owner of the seccomp listener release the threads that wait for it.
 	BeginFreeze, EndFreeze func()
+	// GetStepTime is that of memory.Options.
+	GetStepTime memory.StepTimeFunc
 	// Watchdog, if set, watches the VM.
 	Watchdog *watchdog.Watchdog
 	// CountFlagChanges, if set, makes snapshots faster. It returns how many calls the seccomp listener

@@ -40,18 +40,12 @@ type feed struct {
 }
 
 // planFeedLocked turns the protected pages that s would copy into pending ones.
-func (t *Tracker) planFeedLocked(s *Snapshot, mappings []Mapping, freeze FreezeFunc) {
+func (t *Tracker) planFeedLocked(s *Snapshot, writable pageSet, freeze FreezeFunc) {
 	// Any thread can write these into the destination's process.
-	var writable pageSet
-	for _, mapping := range mappings {
-		if mapping.Readable && mapping.Writable {
-			writable.add(mapping.getExtent())
-		}
-	}
 	b, fed := &t.bases[s.series], s.omittable.intersect(writable)
-	s.feed = &feed{freeze: freeze, changing: s.omitted.intersect(writable).subtract(b.delivered), batchBytes: minFeedBatchBytes}
+	s.feed = &feed{freeze: freeze, changing: s.changing.subtract(b.delivered), batchBytes: minFeedBatchBytes}
 	s.omitted, s.omittable = s.omitted.union(fed), nil
-	b.pending = fed.subtract(b.delivered)
+	b.feed, b.pending = s.feed, fed.subtract(b.delivered)
 	s.pendingBytes = b.pending.countBytes()
 }
 
@@ -63,11 +57,13 @@ func (s *Snapshot) ListDeliveredPages() []sparse.Extent { return slices.Clone(s.
 
 // FollowWrites makes the feed, if there is one, also list the memory that keeps changing, each chunk just after the process
 // has written it. The feed then ends when the process should be frozen.
-func (s *Snapshot) FollowWrites() {
+func (s *Snapshot) FollowWrites() { s.followWritesUntil(time.Time{}) }
+
+func (s *Snapshot) followWritesUntil(deadline time.Time) {
 	if s.feed != nil {
 		s.feed.mu.Lock()
 		defer s.feed.mu.Unlock()
-		s.feed.follower = newFollower(s.tracker, s.series, s.feed.changing, s.feed.freeze)
+		s.feed.follower = newFollower(s, deadline)
 	}
 }
 

@@ -54,7 +54,7 @@ func TestFollowerSendsEachChunkAfterItsWriteAndStopsAtTheNextSweep(t *testing.T)
 	for _, index := range []uint64{3, 4, 5, 0, 1, 2} {
 		expected := sparse.Extent{Offset: arenaStart + index*chunkSize, Length: chunkSize}
 		f.store(StoreRequest{Start: expected.Offset, End: expected.End(), RunBytes: chunkSize, StrideBytes: chunkSize, Value: 3})
-		now = now.Add(followPollInterval)
+		now = now.Add(minStepWindow / pollsPerStepWindow)
 		if follower.poll(now); follower.isFinished(now) {
 			t.Fatalf("the follower finished before chunk %d", index)
 		}

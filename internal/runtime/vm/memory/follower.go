@@ -2,12 +2,11 @@ package memory
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
+	"sort"
 	"time"
-
-	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -15,51 +14,51 @@ import (
 // A model rewrites its arrays in a cycle, so a chunk that it has just written stays unchanged for a whole sweep. A follower
 // finds those chunks by samples, which cost the process no fault. Its choices affect speed only.
 
-// journal/ordered-precopy.md has the measurements behind these values.
+// journal/ordered-precopy.md and journal/sweep-windows.md have the measurements behind these values.
 const (
-	followPollInterval = 5 * time.Millisecond
-	// A chunk has been swept once followSampleBytes of its first and last page have changed, or one of them followSettleTime ago.
-	followSampleBytes = 256
-	followSettleTime  = 100 * time.Millisecond
-	// A follower ends once the process has rewritten more sent bytes than new ones within followWindow.
-	followWindow      = 100 * time.Millisecond
-	maxFollowIdleTime = 250 * time.Millisecond
-	maxFollowTime     = 10 * time.Second
+	// A follower polls pollsPerStepWindow times in writeCadence.computeStepWindow, and at least once in feedInterval.
+	pollsPerStepWindow = 20
+	// A sweep is complete once all but 1/unsweptShareDivisor of the memory is swept. Some chunks never change at their samples.
+	unsweptShareDivisor = 64
+	// Without a deadline, a follower ends after maxFollowWindowCount step windows, and no earlier than minFollowTimeout.
+	maxFollowWindowCount = 40
+	minFollowTimeout     = 10 * time.Second
 )
 
-type watchedChunk struct {
-	pages      pageSet
-	hashes     [2]uint64
-	hasChanged [2]bool
-	changeTime time.Time
-}
-
-// followProgress is the result of one poll.
+// followProgress is the result of one poll, and of the batch that followed it.
 type followProgress struct {
-	time                       time.Time
+	time time.Time
+	// rewrittenBytes omits the chunks that each step rewrites. They say nothing about the end of the sweep.
 	sweptBytes, rewrittenBytes uint64
+	sent                       pageSet
 }
 
 type follower struct {
 	tracker *Tracker
 	series  Series
-	freeze  FreezeFunc
-	unswept []watchedChunk
+	feed    *feed
+	cadence writeCadence
+	// deadline may be zero.
+	deadline                   time.Time
+	unswept                    []watchedChunk
+	watchedBytes, unsweptBytes uint64
 	// backlog holds the swept chunks that are not sent. The newest is last, and will stay unchanged longest.
 	backlog []pageSet
 	sent    pageSet
-	// recent holds the polls of the last followWindow. It is empty before the first.
-	recent                          []followProgress
-	startTime, sweepTime, batchTime time.Time
-	hasEnded                        bool
+	// polls holds the latest poll, and the earlier ones that made progress.
+	polls []followProgress
+	// isRewriting says that the latest poll has found sent chunks written again.
+	isRewriting bool
+	batchTime   time.Time
+	hasEnded    bool
 }
 
-func newFollower(tracker *Tracker, series Series, changing pageSet, freeze FreezeFunc) *follower {
-	f := &follower{tracker: tracker, series: series, freeze: freeze, hasEnded: freeze == nil}
-	for _, pages := range changing.splitIntoChunks() {
-		f.unswept = append(f.unswept, watchedChunk{pages: pages})
+func newFollower(s *Snapshot, deadline time.Time) *follower {
+	changing := s.feed.changing
+	return &follower{
+		tracker: s.tracker, series: s.series, feed: s.feed, cadence: s.cadence, deadline: deadline, hasEnded: s.feed.freeze == nil,
+		unswept: newWatchedChunks(changing), watchedBytes: changing.countBytes(), unsweptBytes: changing.countBytes(),
 	}
-	return f
 }
 
 // waitForBatch returns nothing once the process should be frozen, or cannot be followed.
@@ -68,81 +67,69 @@ func (f *follower) waitForBatch(ctx context.Context, maxBytes uint64) (batch pag
 		now := time.Now()
 		f.poll(now)
 		if f.hasEnded = f.isFinished(now) || ctx.Err() != nil; f.hasEnded {
+			if f.watchedBytes-f.unsweptBytes > f.watchedBytes/2 {
+				f.tracker.recordSweep(f.cadence.describeSweep())
+			}
 			break
 		}
 		// Each batch stops the process for a moment.
-		if now.Sub(f.batchTime) >= feedInterval || len(f.unswept) == 0 {
+		if now.Sub(f.batchTime) >= feedInterval || f.isSweepComplete() {
 			batch, err := f.takeBatch(ctx, maxBytes)
 			if f.hasEnded = err != nil; len(batch) > 0 {
 				f.batchTime = now
 				return batch
 			}
 		}
-		time.Sleep(followPollInterval)
+		time.Sleep(min(f.cadence.computeStepWindow()/pollsPerStepWindow, feedInterval))
 	}
 	return nil
 }
 
 func (f *follower) poll(now time.Time) {
-	isFirst := len(f.recent) == 0
-	if isFirst {
-		f.startTime, f.sweepTime = now, now
+	if last := len(f.polls) - 1; last < 0 {
+		f.cadence.start(now)
+	} else if p := f.polls[last]; p.sweptBytes+p.rewrittenBytes == 0 && len(p.sent) == 0 {
+		f.polls = f.polls[:last]
 	}
-	progress := followProgress{time: now, rewrittenBytes: f.releaseRewrittenChunks()}
-	for chunks := range slices.Chunk(f.unswept, maxSampleGroupLength) {
-		for index, hash := range f.hashSamples(chunks) {
-			c, side := &chunks[index/2], index%2
-			if !isFirst && hash != c.hashes[side] && !c.hasChanged[side] {
-				c.hasChanged[side], c.changeTime = true, now
-			}
-			c.hashes[side] = hash
-		}
+	sampleChunks(f.tracker.pid, f.unswept, now)
+	if slices.ContainsFunc(f.unswept, func(c watchedChunk) bool { return c.changeTime.Equal(now) }) {
+		f.cadence.recordBurst(now)
 	}
+	window, rewritten := f.cadence.computeStepWindow(), f.releaseRewrittenChunks()
+	f.isRewriting = len(rewritten) > 0
+	for _, earlier := range f.listRecentPolls(now) {
+		rewritten = rewritten.subtract(earlier.sent)
+	}
+	progress := followProgress{time: now, rewrittenBytes: rewritten.countBytes()}
+	// A step can end within a chunk, and the next completes it.
 	f.unswept = slices.DeleteFunc(f.unswept, func(c watchedChunk) bool {
-		isSwept := c.hasChanged[0] && c.hasChanged[1] || !c.changeTime.IsZero() && now.Sub(c.changeTime) >= followSettleTime
+		isSwept := c.hasChanged[0] && c.hasChanged[1] || !c.changeTime.IsZero() && now.Sub(c.changeTime) >= window
 		if isSwept {
-			f.backlog, f.sweepTime = append(f.backlog, c.pages), now
+			f.backlog = append(f.backlog, c.pages)
 			progress.sweptBytes += c.pages.countBytes()
 		}
 		return isSwept
 	})
-	f.recent = append(slices.DeleteFunc(f.recent, func(p followProgress) bool { return now.Sub(p.time) >= followWindow }), progress)
+	f.polls, f.unsweptBytes = append(f.polls, progress), f.unsweptBytes-progress.sweptBytes
 }
 
-// maxSampleGroupLength chunks have the most samples that one system call can read.
-const maxSampleGroupLength = 512
-
-// hashSamples returns two hashes for each chunk. Memory that is gone reads as zeros.
-func (f *follower) hashSamples(chunks []watchedChunk) (hashes []uint64) {
-	var remote []unix.RemoteIovec
-	for _, c := range chunks {
-		bounds := c.pages.getBounds()
-		remote = append(remote, unix.RemoteIovec{Base: uintptr(bounds.Offset), Len: followSampleBytes},
-			unix.RemoteIovec{Base: uintptr(bounds.End() - pageSize), Len: followSampleBytes})
-	}
-	buffer := make([]byte, len(remote)*followSampleBytes)
-	for index := 0; index < len(remote); index++ {
-		rest := buffer[index*followSampleBytes:]
-		length, _ := unix.ProcessVMReadv(f.tracker.pid, []unix.Iovec{{Base: &rest[0], Len: uint64(len(rest))}}, remote[index:], 0)
-		index += max(length, 0) / followSampleBytes
-	}
-	for sample := range slices.Chunk(buffer, followSampleBytes) {
-		hashes = append(hashes, xxh3.Hash(sample))
-	}
-	return hashes
+// listRecentPolls returns those of the last step window, whose length changes.
+func (f *follower) listRecentPolls(now time.Time) []followProgress {
+	window := f.cadence.computeStepWindow()
+	return f.polls[sort.Search(len(f.polls), func(index int) bool { return now.Sub(f.polls[index].time) < window }):]
 }
 
-// releaseRewrittenChunks unprotects the sent chunks that the process has reached again, and returns their size.
-func (f *follower) releaseRewrittenChunks() (byteCount uint64) {
+// releaseRewrittenChunks unprotects the sent chunks that the process has reached again, and returns them.
+func (f *follower) releaseRewrittenChunks() (rewritten pageSet) {
 	t := f.tracker
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(f.sent) == 0 || t.userfaultfd == nil {
-		return 0
+		return nil
 	}
 	space, err := openAddressSpace(t.pid, os.O_RDONLY)
 	if err != nil {
-		return 0 // The process has exited.
+		return nil // The process has exited.
 	}
 	defer space.close()
 	protected, _ := space.listPages(f.sent.getBounds(), protectedPages) // An error leaves none.
@@ -150,23 +137,30 @@ func (f *follower) releaseRewrittenChunks() (byteCount uint64) {
 	for _, pages := range f.sent.subtract(protected).splitIntoChunks() {
 		chunks.add(sparse.Extent{Offset: pages[0].Offset / chunkSize * chunkSize, Length: chunkSize})
 	}
-	rewritten := f.sent.intersect(chunks)
+	rewritten = f.sent.intersect(chunks)
 	for _, extent := range rewritten {
 		_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
 	}
 	f.sent = f.sent.subtract(rewritten)
-	return rewritten.countBytes()
+	return rewritten
+}
+
+func (f *follower) isSweepComplete() bool {
+	return f.unsweptBytes <= f.watchedBytes/unsweptShareDivisor
 }
 
 // isFinished follows a poll at now.
 func (f *follower) isFinished(now time.Time) bool {
 	var total followProgress
-	for _, progress := range f.recent {
+	for _, progress := range f.listRecentPolls(now) {
 		total.sweptBytes, total.rewrittenBytes = total.sweptBytes+progress.sweptBytes, total.rewrittenBytes+progress.rewrittenBytes
 	}
-	isSweepComplete, isRewriting := len(f.unswept) == 0, f.recent[len(f.recent)-1].rewrittenBytes > 0
-	return total.rewrittenBytes > total.sweptBytes || isSweepComplete && isRewriting || now.Sub(f.startTime) >= maxFollowTime ||
-		len(f.backlog) == 0 && (isSweepComplete || now.Sub(f.sweepTime) >= maxFollowIdleTime)
+	deadline := f.deadline
+	if deadline.IsZero() {
+		deadline = f.cadence.startTime.Add(max(minFollowTimeout, maxFollowWindowCount*f.cadence.computeStepWindow()))
+	}
+	return total.rewrittenBytes > total.sweptBytes || f.isSweepComplete() && f.isRewriting || !now.Before(deadline) ||
+		len(f.backlog) == 0 && (f.isSweepComplete() || f.cadence.isIdle(now, f.unsweptBytes, false))
 }
 
 // takeBatch protects the newest chunks of the backlog. It drops those that I/O may still write.
@@ -177,20 +171,29 @@ func (f *follower) takeBatch(ctx context.Context, maxBytes uint64) (batch pageSe
 	if len(batch) == 0 {
 		return nil, nil
 	}
-	if batch, err = f.tracker.protectForDelivery(f.series, batch); err != nil {
+	if batch, err = f.tracker.protectForDelivery(f.series, f.feed, batch); err != nil {
 		return nil, err
 	}
-	f.sent = f.sent.union(batch)
-	if haveEnded, err := waitForTransfers(ctx, f.tracker.pid, f.freeze); !haveEnded {
+	if f.sent = f.sent.union(batch); len(f.polls) > 0 {
+		latest := &f.polls[len(f.polls)-1]
+		latest.sent = latest.sent.union(batch)
+	}
+	if haveEnded, err := waitForTransfers(ctx, f.tracker.pid, f.feed.freeze); !haveEnded {
 		f.tracker.markChanged(batch)
 		return nil, err
 	}
 	return batch, nil
 }
 
-func (t *Tracker) protectForDelivery(series Series, pages pageSet) (pageSet, error) {
+// protectForDelivery refuses the follower of an aborted migration, which may still wait for a write. It would confirm the
+// outdated copy of a later destination.
+func (t *Tracker) protectForDelivery(series Series, source *feed, pages pageSet) (pageSet, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	b := &t.bases[series]
+	if b.feed != source {
+		return nil, errors.New("the feed's snapshot is no longer the newest of its series")
+	}
 	space, err := openAddressSpace(t.pid, os.O_RDONLY)
 	if err != nil {
 		return nil, err
@@ -201,7 +204,6 @@ func (t *Tracker) protectForDelivery(series Series, pages pageSet) (pageSet, err
 	if _, err := space.protectWrittenPages(pages); err != nil {
 		return nil, err
 	}
-	b := &t.bases[series]
 	b.delivered = b.delivered.union(pages)
 	return pages, nil
 }

@@ -36,6 +36,19 @@ func (s *Snapshot) omitIfRewritten(pages pageSet) bool {
 	return true
 }
 
+// OmitPagesBeyond makes a live snapshot copy at most maxBytes, as far as it can leave pages to the next capture.
+func (s *Snapshot) OmitPagesBeyond(maxBytes uint64) {
+	var omitted pageSet
+	s.batches = slices.DeleteFunc(s.batches, func(b batch) bool {
+		isOmitted := s.changedBytes > maxBytes && s.omittable.contains(b.pages)
+		if isOmitted {
+			omitted, s.changedBytes = omitted.union(b.pages), s.changedBytes-b.pages.countBytes()
+		}
+		return isOmitted
+	})
+	s.omitted = s.omitted.union(omitted)
+}
+
 // GetRegion returns the extent of the image that holds the snapshot's pages.
 func (s *Snapshot) GetRegion() sparse.Extent { return s.tracker.region }
 

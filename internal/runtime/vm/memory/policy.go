@@ -34,8 +34,8 @@ const (
 	// In a migration, an unprotected page costs a transfer, which takes about three times as long as a
 	// fault. So a live capture protects every chunk unless more than this many sixteenths of it changed.
 	maxLiveChangedSampleCount = 11
-	// A chunk that changed more than that counts as rewritten for minRewrittenTime. A shorter interval
-	// between two captures would fall within one sweep of a model over its arrays.
+	// A chunk that changed more than that counts as rewritten for one sweep of the model over its arrays, and at
+	// least for minRewrittenTime. Samples that are closer together can miss its next change.
 	minRewrittenTime = 2 * time.Second
 )
 
@@ -57,7 +57,7 @@ type chunk struct {
 	// isChanging says that the last presave found too many changes. A checkpoint follows too soon to show that they have ended.
 	isChanging   bool
 	sampleHashes [sampleCount]uint32
-	// rewriteTime is when a capture last found that most of the chunk had changed.
+	// rewriteTime is when a capture last found that most of the chunk had changed, or a presave that it isChanging.
 	rewriteTime time.Time
 }
 
@@ -71,6 +71,9 @@ type pageReader interface {
 // splits it, and a process that rewrites all its memory would lose more to faults than to copies.
 type policy struct {
 	chunks map[uint64]chunk // By address.
+	sweep  sweepHistory
+	// unsampledBytes is the populated size of the chunks that were new in the latest decision.
+	unsampledBytes uint64
 }
 
 // decision lists whole chunks.
@@ -100,6 +103,7 @@ func (p *policy) decide(pages pageStates, reader pageReader, kind captureKind) d
 	now := time.Now()
 	chunks := make(map[uint64]chunk, len(p.chunks))
 	sampler := sampler{reader: reader, populated: pages.populated}
+	p.unsampledBytes = 0
 	keepsHugePages := marksHot && p.hasFewSplitChunks(pages)
 	for piece := range pages.populated.split(chunkSize) {
 		extent := sparse.Extent{Offset: piece.Offset - piece.Offset%chunkSize, Length: chunkSize}
@@ -108,8 +112,11 @@ func (p *policy) decide(pages pageStates, reader pageReader, kind captureKind) d
 		}
 		state := p.chunks[extent.Offset]
 		populatedBytes, writtenBytes := pages.countChunkBytes(extent)
+		if state.mode == chunkIsNew {
+			p.unsampledBytes += populatedBytes
+		}
 		switch {
-		case isLive && state.isRewritten(now):
+		case isLive && state.mode != chunkIsTracked && now.Sub(state.rewriteTime) < max(minRewrittenTime, p.sweep.duration):
 		case !marksHot && state.mode == chunkIsTracked && kind.isMostlyWritten(populatedBytes, writtenBytes):
 			state.mode, state.sampleHashes, state.rewriteTime = chunkIsSampled, sampler.hashSamples(extent.Offset), now
 			result.unprotect.add(extent)
@@ -128,7 +135,9 @@ func (p *policy) decide(pages pageStates, reader pageReader, kind captureKind) d
 				limit = -1
 			}
 			changedCount := state.recordSamples(sampler.hashSamples(extent.Offset), limit, now)
-			state.isChanging = kind.precedesCut() && changedCount > captureIsFrozen.getSampleLimit(isHuge)
+			if state.isChanging = kind.precedesCut() && changedCount > captureIsFrozen.getSampleLimit(isHuge); state.isChanging {
+				state.rewriteTime = now
+			}
 		}
 		if state.mode == chunkIsTracked && writtenBytes > 0 {
 			result.protect.add(extent)
@@ -185,10 +194,6 @@ func (p *policy) markStable(pages pageSet) {
 func (c *chunk) markHot() {
 	c.mode, c.failureCount = chunkIsHot, min(c.failureCount+1, maxFailureCount)
 	c.backoffCount = 1<<c.failureCount - 2 // Sampling takes two more captures.
-}
-
-func (c *chunk) isRewritten(now time.Time) bool {
-	return c.mode != chunkIsTracked && now.Sub(c.rewriteTime) < minRewrittenTime
 }
 
 func (k captureKind) precedesCut() bool { return k == captureIsPresave || k == captureIsPrestaging }

@@ -4,18 +4,19 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 )
 
 // A capture of a frozen process need not copy the pages that a feed of CheckpointSeries has already brought into staging
 // memory, and that have stayed protected since. See journal/short-pauses.md.
 
 // Prestage copies the feed of a snapshot with Options.Prestages into its pool, until the pool is full. It returns when the
-// process should be frozen. The caller then discards the snapshot, and calls Capture or DropPrestaged.
-func (s *Snapshot) Prestage(ctx context.Context) error {
+// process should be frozen, or at deadline. The caller then discards the snapshot, and calls Capture or DropPrestaged.
+func (s *Snapshot) Prestage(ctx context.Context, deadline time.Time) error {
 	if s.feed == nil {
 		return nil
 	}
-	s.FollowWrites()
+	s.followWritesUntil(deadline)
 	for index := uint32(0); ; index++ {
 		listed, err := s.ListFeedBatch(ctx, index)
 		if err != nil || len(listed) == 0 {
@@ -25,7 +26,7 @@ func (s *Snapshot) Prestage(ctx context.Context) error {
 		err = runInParallel(ctx, countCopyWorkers(), len(parts), func(_ context.Context, index int) error { return s.prestageBatch(parts[index]) })
 		if errors.Is(err, ErrPoolExhausted) {
 			return nil
-		} else if err != nil {
+		} else if err != nil || !time.Now().Before(deadline) {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 func (f *fixture) prestage() {
@@ -11,7 +12,7 @@ func (f *fixture) prestage() {
 	snapshot, err := f.tracker.Capture(f.t.Context(), f.listMappings(), options)
 	check(f.t, err)
 	defer snapshot.Discard()
-	check(f.t, snapshot.Prestage(f.t.Context()))
+	check(f.t, snapshot.Prestage(f.t.Context(), time.Now().Add(minFollowTimeout)))
 }
 
 func TestCaptureCopiesOnlyWhatHasChangedSinceItWasPrestaged(t *testing.T) {

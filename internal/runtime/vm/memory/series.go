@@ -23,6 +23,8 @@ type base struct {
 	saved pageSet // The pages that the image may hold.
 	// delivered and pending hold the pages that a feed has listed, and those that it still may (feed.go).
 	delivered, pending pageSet
+	// feed is that of the newest capture, or nil. No other may add to delivered.
+	feed *feed
 	// outstanding is the snapshot that is neither accepted nor discarded, or nil.
 	outstanding *Snapshot
 }
@@ -48,7 +50,7 @@ func (t *Tracker) ForkEmptyBase() {
 func (t *Tracker) EndMigration() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.isMigrating = false
+	t.isMigrating, t.bases[MigrationSeries].feed = false, nil
 }
 
 // reduceCleanLocked applies reduce to the clean pages of each base, and of each snapshot that may become one.

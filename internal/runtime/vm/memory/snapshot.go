@@ -30,6 +30,11 @@ type Snapshot struct {
 	isFinished     bool
 	// deferredBytes is the size of the pages that Options.DefersPages left out.
 	deferredBytes uint64
+	// changing holds the writable pages that a live snapshot has omitted because they are not known to be stable.
+	changing       pageSet
+	unsampledBytes uint64
+	// cadence is the initial state of an observer or a follower.
+	cadence writeCadence
 	// feed is nil unless the snapshot is a live one of MigrationSeries, or has Options.Prestages. It has pendingBytes to list.
 	feed         *feed
 	pendingBytes uint64

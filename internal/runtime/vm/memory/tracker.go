@@ -77,6 +77,8 @@ type Options struct {
 	// ListFreedRanges, which may be nil, is called after the scan of a Live capture. It returns the sorted ranges that may hold
 	// pages of MADV_FREE, which then count as unpopulated. They can fill the memory limit, and a destination could not reclaim them.
 	ListFreedRanges func() []sparse.Extent
+	// GetStepTime, which may be nil, estimates the time between two bursts of writes, for an observer or a follower.
+	GetStepTime StepTimeFunc
 	// Sharing is nil only for a process that has no relative. Borrowed pages are not saved.
 	Sharing *Sharing
 	// RunOnTracer, which may be nil, calls its argument on the thread that traces the process. With
@@ -198,7 +200,7 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 	if err := validateMappings(mappings); err != nil {
 		return nil, err
 	}
-	if options.Live && options.Series == CheckpointSeries {
+	if t.bases[options.Series].feed = nil; options.Live && options.Series == CheckpointSeries {
 		t.dropPrestagedLocked()
 	}
 	// The files are opened each time, because they refer to an address space, which execve replaces.
@@ -256,8 +258,11 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 			tracked = tracked.subtract(pages.rewritten)
 		}
 		snapshot.omittable, snapshot.omitted = snapshot.omitted.intersect(tracked), snapshot.omitted.subtract(tracked)
+		writable := listWritableExtents(mappings)
+		snapshot.changing, snapshot.unsampledBytes = snapshot.omitted.intersect(writable), t.policy.unsampledBytes
+		snapshot.cadence = writeCadence{getStepTime: options.GetStepTime, previous: t.policy.sweep}
 		if options.Series == MigrationSeries && !options.DefersPages || options.Prestages {
-			t.planFeedLocked(snapshot, mappings, options.Freeze)
+			t.planFeedLocked(snapshot, writable, options.Freeze)
 		}
 		if !options.IsPresave { // Their older contents would only occupy the link.
 			snapshot.removed = snapshot.removed.union(snapshot.omitted)
@@ -279,6 +284,15 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, mappings []Mapping, pa
 		snapshot.batches = append(snapshot.batches, batch{pages: batchPages})
 	}
 	return snapshot
+}
+
+func listWritableExtents(mappings []Mapping) (writable pageSet) {
+	for _, mapping := range mappings {
+		if mapping.Readable && mapping.Writable {
+			writable.add(mapping.getExtent())
+		}
+	}
+	return writable
 }
 
 func validateMappings(mappings []Mapping) error {
