@@ -4,8 +4,14 @@ Found by an independent test of Slurm's commands and workflows (model-labelled).
 
 Cause: only the submitted job's record had the request ID.
 
-Fix: a job that another has submitted is neither expired nor removed until that job can no longer return to a checkpoint from before its end. Keeping only the request's result with the submitter was rejected: a replayed `sbatch --wait` or `sacct` needs the record too.
+**The first fix was wrongly recorded as complete.** It kept that record until the submitter could no longer return to a checkpoint from before the job's end. Only its Go test had passed, and the reproducer still failed:
+a restored `sbatch` takes a new checkpoint before it repeats its call. That cut is later than the job's end, so the job expired between the two.
 
-Test: `TestChildStaysWhileItsSubmitterCanReplayTheCall`.
+Fix: the first rule stays, because a replayed `sacct` needs the whole record. When the job is removed after all, its ID, number and exit code go into the submitter's record, where a repeated submission and `sbatch --wait` find them.
+The request ID also moves to the next run of a requeued job. A replay used to print the number that the replaced run had been given.
 
-Cost: such records stay for up to one more checkpoint interval, or while a failed submitter can be resumed.
+Rejected: a last call with which `sbatch` releases its jobs. A killed `sbatch` and one restored from 2566f39d never make it, and the leader cannot tell which cut is the first to follow it.
+
+Tests: `TestSubmitterKeepsTheResultOfARemovedJob`, `TestReplayedSubmissionOfARequeuedJobGetsItsNumber`, `TestChildStaysWhileItsSubmitterCanReplayTheCall`, `test/regression/workflows/replay-resubmits-expired-job`.
+
+Cost: about 55 bytes of the submitter's record for each removed job, for the newest 10,000.

@@ -6,6 +6,6 @@ Cause: tasks expired one by one.
 
 Fix: they expire together, as if all had ended with the last.
 
-Test: `TestTasksOfAnArrayExpireTogether`.
+Test: `TestTasksOfAnArrayExpireTogether`. The reproducer `workflows/sbatch-wait-fails-on-expired-task` passes too, but runs too many jobs for the suite.
 
 Cost: the leader keeps up to 999 more records for each unfinished array.

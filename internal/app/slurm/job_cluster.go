@@ -46,8 +46,13 @@ type jobCluster struct {
 
 	mu        sync.Mutex
 	ownerName string
-	// numbers has that of each job that this process has submitted, by ID.
-	numbers map[string]uint64
+	// submissions has each job that this process has submitted, by ID.
+	submissions map[string]jobSubmission
+}
+
+type jobSubmission struct {
+	requestID string
+	number    uint64
 }
 
 // NewJobCluster returns the Cluster for a command inside a job.
@@ -58,7 +63,7 @@ func NewJobCluster() Cluster {
 }
 
 func newJobCluster(dial func(context.Context) (net.Conn, error)) *jobCluster {
-	return &jobCluster{ClusterClient: gangpb.NewClusterClient(refusingConn{}), dial: dial, requestID: rand.Text(), numbers: map[string]uint64{}}
+	return &jobCluster{ClusterClient: gangpb.NewClusterClient(refusingConn{}), dial: dial, requestID: rand.Text(), submissions: map[string]jobSubmission{}}
 }
 
 // refusingConn answers the calls that a job cannot make.
@@ -165,7 +170,7 @@ func (c *jobCluster) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, option
 	result, err := call(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Submit{Submit: child}})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.numbers[result.GetJob().GetId()] = result.GetJob().GetNumber()
+	c.submissions[result.GetJob().GetId()] = jobSubmission{child.GetRequestId(), result.GetJob().GetNumber()}
 	return result.GetJob(), err
 }
 
@@ -186,18 +191,19 @@ func removeGuestPaths(environment []string) (cleaned []string) {
 // FollowJob returns once the files of a job that this process has submitted are written, with only what waitForJobs needs.
 func (c *jobCluster) FollowJob(ctx context.Context, id string, _ func(*gangpb.Job)) (*gangpb.Job, error) {
 	c.mu.Lock()
-	request := &gangpb.ListJobSummariesRequest{Numbers: []uint64{c.numbers[id]}}
+	submission := c.submissions[id]
 	c.mu.Unlock()
+	request := &gangpb.ListJobSummariesRequest{Numbers: []uint64{submission.number}}
 	for {
-		response, err := c.ListJobSummaries(ctx, request)
+		result, err := c.call(ctx, &gangpb.JobCall{RequestId: submission.requestID, Kind: &gangpb.JobCall_List{List: request}})
 		if err != nil {
 			return nil, err
 		}
-		index := slices.IndexFunc(response.GetJobs(), func(job *gangpb.JobSummary) bool { return job.GetNumber() == request.Numbers[0] })
+		index := slices.IndexFunc(result.GetSummaries(), func(job *gangpb.JobSummary) bool { return job.GetNumber() == submission.number })
 		if index < 0 {
 			return nil, errInvalidJobID
 		}
-		if job := response.GetJobs()[index]; hasEnded(job) {
+		if job := result.GetSummaries()[index]; hasEnded(job) {
 			return &gangpb.Job{Id: id, Number: job.GetNumber(), ExitCode: job.GetExitCode(), HasUnfetchedOutput: job.GetHasUnwrittenOutput()}, nil
 		}
 		if err := retry.Sleep(ctx, jobPollInterval); err != nil {

@@ -18,6 +18,12 @@ import (
 // ArraySubmissionTimeout is how long an incomplete array waits for a further task, before its tasks are canceled.
 const ArraySubmissionTimeout = 5 * time.Minute
 
+// arraySubmission is the number of tasks that an incomplete array has, and the times at which it reached that.
+type arraySubmission struct {
+	taskCount                int
+	uptime, submitterRunTime time.Duration
+}
+
 type arrayKey struct {
 	owner     string
 	jobNumber uint64
@@ -95,11 +101,17 @@ func (c *Core) completeArrays() {
 				submittedCount++
 			}
 		}
-		if submittedCount != first.submittedTaskCount || c.isSubmitterUnfinished(first) {
-			first.submittedTaskCount, first.taskSubmittedAt = submittedCount, c.uptime
+		// The sbatch of an unfinished job continues after any outage or suspension, so only that job's running time counts.
+		parent, runTime := c.findSubmitter(first), time.Duration(0)
+		isInJob := parent != nil && !parent.GetState().IsFinal()
+		if isInJob {
+			runTime = c.getRunTime(parent)
+		}
+		if first.submission == nil || first.submission.taskCount != submittedCount {
+			first.submission = &arraySubmission{taskCount: submittedCount, uptime: c.uptime, submitterRunTime: runTime}
 		}
 		if submittedCount < awaitedCount {
-			if !c.hasReached(first.taskSubmittedAt + ArraySubmissionTimeout) {
+			if !c.hasReached(first.submission.uptime+ArraySubmissionTimeout) || isInJob && runTime < first.submission.submitterRunTime+ArraySubmissionTimeout {
 				continue
 			}
 			c.cancelIncompleteArray(tasks, fmt.Sprintf("sbatch submitted %d of the %d tasks, and was then silent for %v", submittedCount, awaitedCount, ArraySubmissionTimeout))
@@ -107,12 +119,6 @@ func (c *Core) completeArrays() {
 		first.getArrayTask().AwaitedTaskCount = 0
 		c.saveJob(first)
 	}
-}
-
-// isSubmitterUnfinished reports whether a job has submitted j and may still run. Its sbatch continues after any outage or suspension.
-func (s *jobSet) isSubmitterUnfinished(j *job) bool {
-	parent := s.findSubmitter(j)
-	return parent != nil && !parent.GetState().IsFinal()
 }
 
 func (c *Core) cancelIncompleteArray(tasks []*job, reason string) {

@@ -267,13 +267,17 @@ func (h *harness) trySubmitAs(user pki.Identity, spec *gangpb.JobSpec) (string, 
 	if err != nil {
 		return id, err
 	}
-	caller, fence := response.GetUploadHosts()[0], &gangpb.JobIncarnation{JobId: id}
+	return id, h.commitInput(id, response.GetUploadHosts()[0])
+}
+
+func (h *harness) commitInput(id, caller string) error {
+	fence := &gangpb.JobIncarnation{JobId: id}
 	plan, err := h.core.PlanCheckpoint(caller, &gangpb.PlanCheckpointRequest{Job: fence})
 	if err != nil {
-		return id, err
+		return err
 	}
 	input := &gangpb.Checkpoint{Directory: h.newImage(caller, plan.GetDirectoryReplica())}
-	return id, h.core.CommitCheckpoint(caller, &gangpb.CommitCheckpointRequest{Job: fence, Checkpoint: input})
+	return h.core.CommitCheckpoint(caller, &gangpb.CommitCheckpointRequest{Job: fence, Checkpoint: input})
 }
 
 func (h *harness) submit(spec *gangpb.JobSpec) *gangpb.Job {

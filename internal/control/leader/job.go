@@ -37,9 +37,8 @@ type job struct {
 	isWaitReasonQuota bool
 	// deferral is why a startGate keeps the job out of the queue.
 	deferral gangpb.WaitCause
-	// submittedTaskCount and taskSubmittedAt follow an incomplete array of which the job is the first task.
-	submittedTaskCount int
-	taskSubmittedAt    time.Duration
+	// submission follows an incomplete array of which the job is the first task. It is nil until completeArrays has seen that.
+	submission *arraySubmission
 	// waitingSince is when the job began to wait for hosts, or when its upload was last renewed.
 	waitingSince  time.Duration
 	overtakeCount int

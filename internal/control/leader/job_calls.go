@@ -39,7 +39,7 @@ func (c *Core) CallForJob(caller string, request *gangpb.CallForJobRequest) (*ga
 	}
 	switch call := request.GetCall().GetKind().(type) {
 	case *gangpb.JobCall_List:
-		result.Summaries = c.ListJobSummaries(call.List)
+		result.Summaries = c.listSummariesForJob(parent, call.List, request.GetCall().GetRequestId())
 	case *gangpb.JobCall_Submit:
 		result.Job, err = c.createChildJob(caller, user, parent, call.Submit)
 	case *gangpb.JobCall_Cancel:
@@ -93,10 +93,10 @@ func (s *jobSet) findSubmitter(j *job) *job {
 }
 
 // findReplayingSubmitter returns the submitter of the ended job j, if that can return to a checkpoint from before the end.
-// It would then repeat the submission and ask for the result, so the record of j must stay.
+// Its replay may ask for any field of j, so the record stays.
 func (s *jobSet) findReplayingSubmitter(j *job) *job {
 	parent := s.findSubmitter(j)
-	if parent == nil || parent.GetState().IsFinal() && !parent.isResumable() {
+	if parent == nil || !parent.canRun() {
 		return nil
 	}
 	oldest := parent.getResumePoint()
@@ -116,6 +116,10 @@ func (j *job) hasCalledSince(checkpoint *gangpb.Checkpoint) bool {
 
 // createChildJob lets the host uploader save the input of the job, unless an earlier call has.
 func (c *Core) createChildJob(uploader string, user pki.Identity, parent *job, child *gangpb.ChildJob) (*gangpb.Job, error) {
+	if result := parent.findSubmissionResult(child.GetRequestId()); result != nil && !child.GetDryRun() {
+		// The empty checkpoint tells the agent that the input was saved.
+		return &gangpb.Job{Id: result.GetJobId(), Number: result.GetNumber(), State: result.GetState(), Checkpoint: &gangpb.Checkpoint{}}, nil
+	}
 	spec, err := child.GetSpec(), error(nil)
 	if spec.GetSlurm().GetPreviousRunId() == "" {
 		if spec, err = buildChildSpec(parent.GetSpec(), spec); err != nil {
@@ -132,6 +136,8 @@ func (c *Core) createChildJob(uploader string, user pki.Identity, parent *job, c
 	if j := c.jobsByID[response.GetJob().GetId()]; j != nil && j.GetState() == stateUploading {
 		j.record.UploadHosts, j.waitingSince = []string{uploader}, c.uptime
 		c.saveJob(j)
+	} else if j != nil {
+		j.submission = nil // The replay of an array's submission has its full timeout.
 	}
 	return response.GetJob(), err
 }

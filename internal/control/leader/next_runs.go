@@ -118,8 +118,10 @@ func (c *Core) replaceRun(previous, next *job) {
 	// After a restore, next may have the job's number already. That is the lower one.
 	previous.Number, next.Number = max(next.GetNumber(), previous.GetNumber()), min(next.GetNumber(), previous.GetNumber())
 	c.jobsByNumber[previous.GetNumber()], c.jobsByNumber[next.GetNumber()] = previous, next
+	// A repeated submission gets the run that has the number.
+	next.record.RequestId = previous.record.GetRequestId()
 	c.saveJob(next)
-	previous.Spec.Slurm.NextRunId = next.GetId()
+	previous.Spec.Slurm.NextRunId, previous.record.RequestId = next.GetId(), ""
 	if !previous.GetState().IsFinal() {
 		reason := "it was requeued as job " + next.GetId()
 		c.stopJob(previous, &gangpb.JobResult{State: stateCanceled, ExitCode: exitCodeCanceled, Reason: reason, Cause: &gangpb.Cause{Kind: gangpb.CauseCanceled}})

@@ -84,6 +84,7 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 		return status.Errorf(codes.FailedPrecondition, "cannot remove job %s: %s would submit it again after a restart; wait for that job's next checkpoint, or remove it first", j.GetId(), parent.formatReference())
 	}
 	c.chains.dropMetDependencies(j)
+	c.retainSubmissionResults(j)
 	c.removeJob(j)
 	return nil
 }
@@ -186,6 +187,7 @@ func (c *Core) expireJobs(include func(*job) bool) {
 	}
 	if len(expired) > 0 {
 		c.chains.dropMetDependencies(expired...)
+		c.retainSubmissionResults(expired...)
 	}
 	for _, j := range expired {
 		c.expireJob(j)
