@@ -2378,6 +2378,59 @@ func (x *OverlayInputRequest) GetPlan() *CheckpointPlan {
 	return nil
 }
 
+type SaveLogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	// Of the job's input, to which the image is added.
+	Generation    *Generation `protobuf:"bytes,2,opt,name=generation" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveLogRequest) Reset() {
+	*x = SaveLogRequest{}
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveLogRequest) ProtoMessage() {}
+
+func (x *SaveLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveLogRequest.ProtoReflect.Descriptor instead.
+func (*SaveLogRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SaveLogRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *SaveLogRequest) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
 type DeliverOutputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
@@ -2393,7 +2446,7 @@ type DeliverOutputRequest struct {
 
 func (x *DeliverOutputRequest) Reset() {
 	*x = DeliverOutputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	mi := &file_api_gangpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2458,7 @@ func (x *DeliverOutputRequest) String() string {
 func (*DeliverOutputRequest) ProtoMessage() {}
 
 func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[30]
+	mi := &file_api_gangpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2471,7 @@ func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputRequest.ProtoReflect.Descriptor instead.
 func (*DeliverOutputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{30}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeliverOutputRequest) GetJob() *Job {
@@ -2467,7 +2520,7 @@ type DeliverOutputResponse struct {
 
 func (x *DeliverOutputResponse) Reset() {
 	*x = DeliverOutputResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[31]
+	mi := &file_api_gangpb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2532,7 @@ func (x *DeliverOutputResponse) String() string {
 func (*DeliverOutputResponse) ProtoMessage() {}
 
 func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[31]
+	mi := &file_api_gangpb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2545,7 @@ func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputResponse.ProtoReflect.Descriptor instead.
 func (*DeliverOutputResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{31}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeliverOutputResponse) GetFileCount() uint64 {
@@ -2775,7 +2828,12 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\v2\x13.gang.v1.GenerationR\n" +
 	"generation\x12+\n" +
-	"\x04plan\x18\x04 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\"\xd6\x01\n" +
+	"\x04plan\x18\x04 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\"\\\n" +
+	"\x0eSaveLogRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\n" +
+	"generation\"\xd6\x01\n" +
 	"\x14DeliverOutputRequest\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12=\n" +
 	"\x13unwritten_ancestors\x18\x02 \x03(\v2\f.gang.v1.JobR\x12unwrittenAncestors\x120\n" +
@@ -2812,7 +2870,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x12ReportRecordCopies\x12\x15.gang.v1.RecordCopies\x1a\x16.google.protobuf.Empty\x12@\n" +
 	"\n" +
 	"CallForJob\x12\x1a.gang.v1.CallForJobRequest\x1a\x16.gang.v1.JobCallResult\x12<\n" +
-	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\xcb\x04\n" +
+	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\x84\x05\n" +
 	"\x05Agent\x125\n" +
 	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12>\n" +
 	"\tProbeHost\x12\x19.gang.v1.ProbeHostRequest\x1a\x16.google.protobuf.Empty\x12D\n" +
@@ -2822,7 +2880,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\aMigrate\x12\x17.gang.v1.MigrateRequest\x1a\x16.google.protobuf.Empty\x127\n" +
 	"\tCopyImage\x12\x19.gang.v1.CopyImageRequest\x1a\x0f.gang.v1.Holder\x12A\n" +
 	"\fOverlayInput\x12\x1c.gang.v1.OverlayInputRequest\x1a\x13.gang.v1.Checkpoint\x12N\n" +
-	"\rDeliverOutput\x12\x1d.gang.v1.DeliverOutputRequest\x1a\x1e.gang.v1.DeliverOutputResponse\x12;\n" +
+	"\rDeliverOutput\x12\x1d.gang.v1.DeliverOutputRequest\x1a\x1e.gang.v1.DeliverOutputResponse\x127\n" +
+	"\aSaveLog\x12\x17.gang.v1.SaveLogRequest\x1a\x13.gang.v1.SavedImage\x12;\n" +
 	"\fGetRetention\x12\x17.gang.v1.JobIncarnation\x1a\x12.gang.v1.RetentionB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
@@ -2838,7 +2897,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -2871,170 +2930,174 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*MigrateRequest)(nil),           // 28: gang.v1.MigrateRequest
 	(*CopyImageRequest)(nil),         // 29: gang.v1.CopyImageRequest
 	(*OverlayInputRequest)(nil),      // 30: gang.v1.OverlayInputRequest
-	(*DeliverOutputRequest)(nil),     // 31: gang.v1.DeliverOutputRequest
-	(*DeliverOutputResponse)(nil),    // 32: gang.v1.DeliverOutputResponse
-	nil,                              // 33: gang.v1.HostReport.ProgressEntry
-	nil,                              // 34: gang.v1.HostReport.RecordVersionsEntry
-	nil,                              // 35: gang.v1.HostReport.FailedRecordVersionsEntry
-	nil,                              // 36: gang.v1.HostReport.StoredBytesEntry
-	nil,                              // 37: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 38: gang.v1.HostDirective.CoordinatorAddressesEntry
-	nil,                              // 39: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 40: gang.v1.ReserveMigrationResponse.AddressesEntry
-	nil,                              // 41: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 42: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 43: gang.v1.HostLoad
-	(*HostHealth)(nil),               // 44: gang.v1.HostHealth
-	(*ManagerSet)(nil),               // 45: gang.v1.ManagerSet
-	(*Job)(nil),                      // 46: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 47: google.protobuf.Duration
-	(*Revocation)(nil),               // 48: gang.v1.Revocation
-	(*HealthDirective)(nil),          // 49: gang.v1.HealthDirective
-	(*Generation)(nil),               // 50: gang.v1.Generation
-	(*Checkpoint)(nil),               // 51: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 52: gang.v1.JobResult
-	(*Migration)(nil),                // 53: gang.v1.Migration
-	(*Cause)(nil),                    // 54: gang.v1.Cause
-	(*JobCall)(nil),                  // 55: gang.v1.JobCall
-	(*HostAddress)(nil),              // 56: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 57: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 58: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 59: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 60: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 61: google.protobuf.Empty
-	(*MeasureLinkRequest)(nil),       // 62: gang.v1.MeasureLinkRequest
-	(*JobCallResult)(nil),            // 63: gang.v1.JobCallResult
-	(*LinkMeasurement)(nil),          // 64: gang.v1.LinkMeasurement
-	(*Holder)(nil),                   // 65: gang.v1.Holder
+	(*SaveLogRequest)(nil),           // 31: gang.v1.SaveLogRequest
+	(*DeliverOutputRequest)(nil),     // 32: gang.v1.DeliverOutputRequest
+	(*DeliverOutputResponse)(nil),    // 33: gang.v1.DeliverOutputResponse
+	nil,                              // 34: gang.v1.HostReport.ProgressEntry
+	nil,                              // 35: gang.v1.HostReport.RecordVersionsEntry
+	nil,                              // 36: gang.v1.HostReport.FailedRecordVersionsEntry
+	nil,                              // 37: gang.v1.HostReport.StoredBytesEntry
+	nil,                              // 38: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 39: gang.v1.HostDirective.CoordinatorAddressesEntry
+	nil,                              // 40: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 41: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 42: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 43: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 44: gang.v1.HostLoad
+	(*HostHealth)(nil),               // 45: gang.v1.HostHealth
+	(*ManagerSet)(nil),               // 46: gang.v1.ManagerSet
+	(*Job)(nil),                      // 47: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 48: google.protobuf.Duration
+	(*Revocation)(nil),               // 49: gang.v1.Revocation
+	(*HealthDirective)(nil),          // 50: gang.v1.HealthDirective
+	(*Generation)(nil),               // 51: gang.v1.Generation
+	(*Checkpoint)(nil),               // 52: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 53: gang.v1.JobResult
+	(*Migration)(nil),                // 54: gang.v1.Migration
+	(*Cause)(nil),                    // 55: gang.v1.Cause
+	(*JobCall)(nil),                  // 56: gang.v1.JobCall
+	(*HostAddress)(nil),              // 57: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 58: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 59: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 60: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 61: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 62: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 63: gang.v1.MeasureLinkRequest
+	(*JobCallResult)(nil),            // 64: gang.v1.JobCallResult
+	(*LinkMeasurement)(nil),          // 65: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 66: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	42,  // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	43,  // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	43,  // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	44,  // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	6,   // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	33,  // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	34,  // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,   // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
-	34,  // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
-	35,  // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
-	44,  // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
-	36,  // 8: gang.v1.HostReport.stored_bytes:type_name -> gang.v1.HostReport.StoredBytesEntry
-	37,  // 9: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	45,  // 10: gang.v1.DiskRevisions.manager_set:type_name -> gang.v1.ManagerSet
-	46,  // 11: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	35,  // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
+	36,  // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
+	45,  // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
+	37,  // 8: gang.v1.HostReport.stored_bytes:type_name -> gang.v1.HostReport.StoredBytesEntry
+	38,  // 9: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	46,  // 10: gang.v1.DiskRevisions.manager_set:type_name -> gang.v1.ManagerSet
+	47,  // 11: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
 	4,   // 12: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
-	46,  // 13: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	47,  // 13: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
 	1,   // 14: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
 	8,   // 15: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,   // 16: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	47,  // 17: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	48,  // 17: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
 	1,   // 18: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	48,  // 19: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	47,  // 20: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	49,  // 19: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	48,  // 20: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
 	10,  // 21: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	49,  // 22: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
-	38,  // 23: gang.v1.HostDirective.coordinator_addresses:type_name -> gang.v1.HostDirective.CoordinatorAddressesEntry
-	50,  // 24: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	50,  // 22: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
+	39,  // 23: gang.v1.HostDirective.coordinator_addresses:type_name -> gang.v1.HostDirective.CoordinatorAddressesEntry
+	51,  // 24: gang.v1.Retention.floor:type_name -> gang.v1.Generation
 	9,   // 25: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	50,  // 26: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	50,  // 27: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	50,  // 28: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	51,  // 26: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	51,  // 27: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	51,  // 28: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
 	1,   // 29: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
 	12,  // 30: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	47,  // 31: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	47,  // 32: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	47,  // 33: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	48,  // 31: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	48,  // 32: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	48,  // 33: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
 	13,  // 34: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	47,  // 35: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	47,  // 36: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	47,  // 37: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	48,  // 35: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	48,  // 36: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	48,  // 37: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
 	1,   // 38: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	47,  // 39: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	47,  // 40: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	48,  // 39: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	48,  // 40: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
 	15,  // 41: gang.v1.PlanCheckpointRequest.replacements:type_name -> gang.v1.ReplicaReplacement
-	47,  // 42: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	39,  // 43: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	48,  // 42: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	40,  // 43: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
 	1,   // 44: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	51,  // 45: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	52,  // 45: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
 	0,   // 46: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	52,  // 47: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	53,  // 47: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
 	1,   // 48: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	53,  // 49: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	53,  // 50: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	40,  // 51: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	54,  // 49: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	54,  // 50: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	41,  // 51: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
 	1,   // 52: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
 	1,   // 53: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	54,  // 54: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	55,  // 54: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
 	1,   // 55: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
-	55,  // 56: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
+	56,  // 56: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
 	1,   // 57: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	52,  // 58: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	50,  // 59: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	56,  // 60: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	53,  // 58: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	51,  // 59: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	57,  // 60: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
 	1,   // 61: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
 	0,   // 62: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
 	1,   // 63: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	50,  // 64: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	57,  // 65: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	41,  // 66: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	50,  // 67: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	46,  // 68: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	46,  // 69: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	50,  // 70: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	51,  // 64: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	58,  // 65: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	42,  // 66: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	51,  // 67: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	47,  // 68: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	47,  // 69: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	51,  // 70: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
 	16,  // 71: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	46,  // 72: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	46,  // 73: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	58,  // 74: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	56,  // 75: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	56,  // 76: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	56,  // 77: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,   // 78: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11,  // 79: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14,  // 80: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	17,  // 81: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	18,  // 82: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	20,  // 83: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	21,  // 84: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	23,  // 85: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	24,  // 86: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	59,  // 87: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,   // 88: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	22,  // 89: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
-	60,  // 90: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	61,  // 91: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	26,  // 92: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	62,  // 93: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
-	27,  // 94: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	28,  // 95: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	29,  // 96: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	30,  // 97: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	31,  // 98: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	1,   // 99: gang.v1.Agent.GetRetention:input_type -> gang.v1.JobIncarnation
-	7,   // 100: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	61,  // 101: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	16,  // 102: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	61,  // 103: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	19,  // 104: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	61,  // 105: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	61,  // 106: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	61,  // 107: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	61,  // 108: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,   // 109: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	61,  // 110: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	63,  // 111: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
-	61,  // 112: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	25,  // 113: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	61,  // 114: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	64,  // 115: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
-	61,  // 116: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	61,  // 117: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	65,  // 118: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	51,  // 119: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	32,  // 120: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	8,   // 121: gang.v1.Agent.GetRetention:output_type -> gang.v1.Retention
-	100, // [100:122] is the sub-list for method output_type
-	78,  // [78:100] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	51,  // 72: gang.v1.SaveLogRequest.generation:type_name -> gang.v1.Generation
+	47,  // 73: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	47,  // 74: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	59,  // 75: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	57,  // 76: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	57,  // 77: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	57,  // 78: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,   // 79: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11,  // 80: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14,  // 81: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	17,  // 82: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	18,  // 83: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	20,  // 84: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	21,  // 85: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	23,  // 86: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	24,  // 87: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	60,  // 88: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,   // 89: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	22,  // 90: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
+	61,  // 91: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	62,  // 92: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	26,  // 93: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	63,  // 94: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	27,  // 95: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	28,  // 96: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	29,  // 97: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	30,  // 98: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	32,  // 99: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	31,  // 100: gang.v1.Agent.SaveLog:input_type -> gang.v1.SaveLogRequest
+	1,   // 101: gang.v1.Agent.GetRetention:input_type -> gang.v1.JobIncarnation
+	7,   // 102: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	62,  // 103: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	16,  // 104: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	62,  // 105: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	19,  // 106: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	62,  // 107: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	62,  // 108: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	62,  // 109: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	62,  // 110: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,   // 111: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	62,  // 112: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	64,  // 113: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
+	62,  // 114: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	25,  // 115: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	62,  // 116: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	65,  // 117: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	62,  // 118: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	62,  // 119: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	66,  // 120: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	52,  // 121: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	33,  // 122: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	58,  // 123: gang.v1.Agent.SaveLog:output_type -> gang.v1.SavedImage
+	8,   // 124: gang.v1.Agent.GetRetention:output_type -> gang.v1.Retention
+	102, // [102:125] is the sub-list for method output_type
+	79,  // [79:102] is the sub-list for method input_type
+	79,  // [79:79] is the sub-list for extension type_name
+	79,  // [79:79] is the sub-list for extension extendee
+	0,   // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -3056,7 +3119,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

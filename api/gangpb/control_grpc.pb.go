@@ -621,6 +621,7 @@ const (
 	Agent_CopyImage_FullMethodName     = "/gang.v1.Agent/CopyImage"
 	Agent_OverlayInput_FullMethodName  = "/gang.v1.Agent/OverlayInput"
 	Agent_DeliverOutput_FullMethodName = "/gang.v1.Agent/DeliverOutput"
+	Agent_SaveLog_FullMethodName       = "/gang.v1.Agent/SaveLog"
 	Agent_GetRetention_FullMethodName  = "/gang.v1.Agent/GetRetention"
 )
 
@@ -648,6 +649,9 @@ type AgentClient interface {
 	OverlayInput(ctx context.Context, in *OverlayInputRequest, opts ...grpc.CallOption) (*Checkpoint, error)
 	// DeliverOutput writes an ended job's output to its output directory, as the job's owner. Of another job, it writes the published files.
 	DeliverOutput(ctx context.Context, in *DeliverOutputRequest, opts ...grpc.CallOption) (*DeliverOutputResponse, error)
+	// SaveLog pins on the called host an image of the log that an ended batch job has left there without a checkpoint.
+	// NOT_FOUND means that the host has no such log.
+	SaveLog(ctx context.Context, in *SaveLogRequest, opts ...grpc.CallOption) (*SavedImage, error)
 	// GetRetention returns the floor and the abandoned generations of the job's entry in the called host's newest directive.
 	// Its caller is an agent that runs ranks of the job, and has no session with the leader.
 	GetRetention(ctx context.Context, in *JobIncarnation, opts ...grpc.CallOption) (*Retention, error)
@@ -741,6 +745,16 @@ func (c *agentClient) DeliverOutput(ctx context.Context, in *DeliverOutputReques
 	return out, nil
 }
 
+func (c *agentClient) SaveLog(ctx context.Context, in *SaveLogRequest, opts ...grpc.CallOption) (*SavedImage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SavedImage)
+	err := c.cc.Invoke(ctx, Agent_SaveLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *agentClient) GetRetention(ctx context.Context, in *JobIncarnation, opts ...grpc.CallOption) (*Retention, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Retention)
@@ -775,6 +789,9 @@ type AgentServer interface {
 	OverlayInput(context.Context, *OverlayInputRequest) (*Checkpoint, error)
 	// DeliverOutput writes an ended job's output to its output directory, as the job's owner. Of another job, it writes the published files.
 	DeliverOutput(context.Context, *DeliverOutputRequest) (*DeliverOutputResponse, error)
+	// SaveLog pins on the called host an image of the log that an ended batch job has left there without a checkpoint.
+	// NOT_FOUND means that the host has no such log.
+	SaveLog(context.Context, *SaveLogRequest) (*SavedImage, error)
 	// GetRetention returns the floor and the abandoned generations of the job's entry in the called host's newest directive.
 	// Its caller is an agent that runs ranks of the job, and has no session with the leader.
 	GetRetention(context.Context, *JobIncarnation) (*Retention, error)
@@ -811,6 +828,9 @@ func (UnimplementedAgentServer) OverlayInput(context.Context, *OverlayInputReque
 }
 func (UnimplementedAgentServer) DeliverOutput(context.Context, *DeliverOutputRequest) (*DeliverOutputResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeliverOutput not implemented")
+}
+func (UnimplementedAgentServer) SaveLog(context.Context, *SaveLogRequest) (*SavedImage, error) {
+	return nil, status.Error(codes.Unimplemented, "method SaveLog not implemented")
 }
 func (UnimplementedAgentServer) GetRetention(context.Context, *JobIncarnation) (*Retention, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRetention not implemented")
@@ -980,6 +1000,24 @@ func _Agent_DeliverOutput_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Agent_SaveLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SaveLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).SaveLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_SaveLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).SaveLog(ctx, req.(*SaveLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Agent_GetRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(JobIncarnation)
 	if err := dec(in); err != nil {
@@ -1036,6 +1074,10 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeliverOutput",
 			Handler:    _Agent_DeliverOutput_Handler,
+		},
+		{
+			MethodName: "SaveLog",
+			Handler:    _Agent_SaveLog_Handler,
 		},
 		{
 			MethodName: "GetRetention",
