@@ -193,6 +193,10 @@ func (a *agent) execute(target incarnation, command *workerpb.Command, deadline 
 		answer(nil)
 		return
 	}
+	if command.GetProbe() != nil && command.Operation == 0 {
+		answer(nil)
+		return
+	}
 	w.responders[step] = answer
 	w.apply(w.sequencer.Submit(w.getTime(), step))
 }

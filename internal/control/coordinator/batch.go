@@ -6,11 +6,15 @@ import (
 
 // A batch job takes a cut only on demand. State that cannot be saved fails that cut or move, and the job runs on.
 
-// recordUnsavableState reports whether the failure of owner is one that a batch job survives although an MPI job would not.
+// recordUnsavableState reports whether owner has failed for state that cannot be saved, and the job survives that. An MPI job
+// survives only a move, because the state may be gone by its next cut.
 func (c *Coordinator) recordUnsavableState(owner protocol, failure *workerpb.Failure) bool {
-	isCapture := c.cut != nil && owner == c.cut || c.migration != nil && owner == c.migration && c.migration.phase < migrationPlacing
-	if !c.job.Spec.IsBatch() || !isCapture || failure.Kind != workerpb.Fatal && !failure.IsMomentary {
+	isCut, isMove := c.cut != nil && owner == c.cut, c.migration != nil && owner == c.migration && c.migration.phase < migrationPlacing
+	if !isCut && !isMove || failure.Kind != workerpb.Fatal && !failure.IsMomentary {
 		return false
+	}
+	if !c.job.Spec.IsBatch() {
+		return isMove
 	}
 	c.hasUnsavableState = c.hasUnsavableState || failure.Kind == workerpb.Fatal || c.schedule.abortCount >= maxTaskAttemptCount
 	return true

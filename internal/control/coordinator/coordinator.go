@@ -93,6 +93,7 @@ type Coordinator struct {
 	stall            stallDetector
 	ending           ending
 	mitigator        *straggler.Mitigator
+	linkProbes       linkProbes
 	// failedDestinations are those of the moves that have failed since the last one succeeded.
 	failedDestinations []string
 	timeline           *timeline.Recorder
@@ -123,7 +124,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 		}),
 	}
 	c.trackPlacement()
-	c.calibrateCosts(job.Checkpoint, 0)
+	c.calibrateCosts(job.Checkpoint, 0, 0)
 	c.startRanks()
 	return c, c.takeEffects()
 }

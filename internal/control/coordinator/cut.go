@@ -354,10 +354,11 @@ func (t *cut) end(c *Coordinator, cause error) {
 		c.schedule.savedTime = t.resumeTime
 		return
 	}
+	var presavedBytes uint64
 	if t.presave != nil {
-		duration = c.now.Sub(t.presave.startTime)
+		duration, presavedBytes = c.now.Sub(t.presave.startTime), t.presave.storedBytes
 	}
-	c.calibrateCosts(checkpoint, duration)
+	c.calibrateCosts(checkpoint, presavedBytes, duration)
 	c.recordCommittedCut(duration)
 	c.recordSavedMemory(t.memoryBytes)
 	c.recordCutCost(checkpoint, duration)

@@ -22,13 +22,14 @@ func (c *Coordinator) TraceStragglers(record func(*stragglerpb.TraceRecord)) {
 	c.mitigator.SetTrace(record)
 }
 
-// calibrateCosts takes a duration of 0 if the time of the save is unknown.
-func (c *Coordinator) calibrateCosts(checkpoint *gangpb.Checkpoint, duration time.Duration) {
+// calibrateCosts takes a duration of 0 if the time of the save is unknown. presavedBytes is the part of the checkpoint that had stopped changing.
+func (c *Coordinator) calibrateCosts(checkpoint *gangpb.Checkpoint, presavedBytes uint64, duration time.Duration) {
 	var sizes []uint64
 	for _, image := range checkpoint.GetRanks() {
 		sizes = append(sizes, image.GetSizeBytes())
 	}
 	c.mitigator.RecordCheckpoint(sizes, checkpoint.GetStoredBytes(), duration)
+	c.mitigator.RecordPresave(presavedBytes)
 }
 
 func (c *Coordinator) restartAsRemedy(action straggler.Action) {
@@ -37,6 +38,7 @@ func (c *Coordinator) restartAsRemedy(action straggler.Action) {
 
 // mitigate carries out the remedies that the mitigator chooses.
 func (c *Coordinator) mitigate() {
+	c.probeLink()
 	c.mitigator.SetTransferring(c.isSaving() || c.isPrecopying())
 	actions, events := c.mitigator.Decide(c.now, c.getWorkAtRisk())
 	for _, event := range events {

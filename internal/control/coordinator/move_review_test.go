@@ -1,6 +1,8 @@
 package coordinator_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,8 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/coordinator"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
@@ -77,5 +81,34 @@ func TestDirectMoveIsJudgedByTheRateOfItsBlackout(t *testing.T) {
 		if s.reportTransfer(3*time.Second, bytesPerSecond); s.hasLine("did not move from b to c: a move would cost more") != isAborted {
 			t.Errorf("at %g bytes a second the effects are %q, expected an abort: %t", bytesPerSecond, s.lines, isAborted)
 		}
+	}
+}
+
+func TestSlowLinkIsMeasuredBeforeAMoveIsPriced(t *testing.T) {
+	for bytesPerSecond, expectedCost := range map[float64]time.Duration{900e6: 2 * time.Second, 100e6: 20 * time.Second} {
+		s := restoreJob(t, 2e9)
+		for start := s.now; len(s.linkProbes) == 0 && s.now.Sub(start) < time.Second; s.apply(coordinator.Tick{}) {
+			s.now = s.now.Add(coordinator.TickInterval)
+			s.apply(coordinator.HostReport{Host: "a", Report: &workerpb.Report{Samples: []*stragglerpb.RankSample{{MemoryBytes: 2e9}}}})
+		}
+		for index := 0; index < len(s.linkProbes); index++ {
+			s.apply(coordinator.Reply{RequestID: s.linkProbes[index].ID, Message: &workerpb.Result{BytesPerSecond: bytesPerSecond}})
+		}
+		s.reportNoiseUntilRequest(t, time.Minute)
+		expected := fmt.Sprintf("to migrate is predicted to cost %.2f s", expectedCost.Seconds()+0.1)
+		if actual := s.core.GetProgress().Mitigation; len(s.linkProbes) < 2 || !strings.Contains(actual, expected) {
+			t.Errorf("after %d Probe commands the decision is %q, expected at least 2 and %q", len(s.linkProbes), actual, expected)
+		}
+	}
+}
+
+func TestUnsavableStateFailsOnlyTheMove(t *testing.T) {
+	s := startRemedy(t)
+	failure := stepfailure.New(workerpb.Fatal, errors.New("a process has a seccomp filter"))
+	request := s.pending[0]
+	s.pending = nil
+	s.apply(coordinator.Reply{RequestID: request.ID, Message: &workerpb.Result{Failure: failure}})
+	if s.reportTransfer(time.Second, 0); !s.hasLine("did not move from b to c") || s.core.String() != "running" {
+		t.Errorf("the job is %q after the effects %q, expected an aborted move and a running job", s.core, s.lines)
 	}
 }

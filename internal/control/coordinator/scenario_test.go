@@ -80,6 +80,7 @@ type scenario struct {
 	hosts      []string
 	watched    map[string]string
 	pending    []coordinator.Request
+	linkProbes []coordinator.Request // are not among pending and lines
 	lastTaskID uint64
 	isStopped  bool
 	lines      []string
@@ -398,6 +399,14 @@ func (s *scenario) perform(effects coordinator.Effects) {
 	for _, completion := range effects.Completions {
 		s.lines = append(s.lines, fmt.Sprintf("task %d: %v", completion.TaskID, cmp.Or(completion.Err, errors.New("done"))))
 	}
+	effects.Requests = slices.DeleteFunc(slices.Clone(effects.Requests), func(request coordinator.Request) bool {
+		command, _ := request.Message.(*workerpb.Command)
+		if command.GetProbe() == nil || command.Operation != 0 {
+			return false
+		}
+		s.linkProbes = append(s.linkProbes, request)
+		return true
+	})
 	s.lines = append(s.lines, formatRequests(effects.Requests)...)
 	for _, request := range effects.Requests {
 		if command, isCommand := request.Message.(*workerpb.Command); isCommand {

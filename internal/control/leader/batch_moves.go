@@ -15,6 +15,8 @@ const (
 	minThrottledTime = 2 * time.Second
 	// batchMoveRetryDelay follows a failed move or cut, each of which freezes the job. Its state may be one that cannot be saved.
 	batchMoveRetryDelay = 30 * time.Second
+	// A batch job that has moved for its harm stays for batchSettleTime. Ranks that leave its source meanwhile have not seen the effect yet, and avoid it.
+	batchSettleTime = 5 * time.Second
 )
 
 // recordThrottles takes the load of a report. It reports whether a batch job of the host is throttled.
@@ -49,11 +51,24 @@ func (c *Core) moveHarmfulBatchJob(j *job) {
 			j.drainAt = c.uptime + batchMoveRetryDelay
 			return
 		}
+		j.drainAt = c.uptime + batchSettleTime
 		c.saveJob(j, &gangpb.Event{
 			Type: gangpb.EventNeighborMoved, Host: destination, Labels: map[string]string{"source": source, "destination": destination},
 			Message: fmt.Sprintf("batch %s slowed ranks on %s, and has moved to %s", j.formatReference(), source, destination),
 		})
 	})
+}
+
+// listNeighborDestinations returns the hosts to which harmful batch jobs of source are moving or have just moved.
+func (c *Core) listNeighborDestinations(source string) (destinations []string) {
+	for _, h := range c.hostsByName {
+		for _, j := range h.jobs {
+			if j.isBatch() && j.migrationSource == source && h.name != source && (j.throttledAt != nil && j.drainCall != 0 || c.uptime < j.drainAt) {
+				destinations = append(destinations, h.name)
+			}
+		}
+	}
+	return destinations
 }
 
 // selectBatchDestination completes request for the placed job j.

@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,6 +48,33 @@ func TestBatchJobThatStaysThrottledMovesToAHostWithoutRanks(t *testing.T) {
 		expectMoves(true, 20*time.Second, nil, true)
 		h.expectJob(job, "running", 1, "")
 	}
+}
+
+func TestRankDoesNotFollowItsThrottledNeighbor(t *testing.T) {
+	h := newHarness(t, 2)
+	job := h.run(newSpec(1))
+	source := job.GetRanks()[0].GetHost()
+	spec := newBatchSpec(source)
+	spec.MayLeaveHost = true
+	batch := h.startBatchJob(spec)
+	h.agents[source].load = &gangpb.HostLoad{ThrottledJobs: []string{batch.GetId()}}
+	h.advance(4 * time.Second)
+	reserve := func(job *gangpb.Job) error {
+		request := &gangpb.ReserveMigrationRequest{Job: getFence(job), Migration: &gangpb.Migration{Operation: 100, Ranks: []uint32{0}}}
+		_, err := h.core.ReserveMigration(job.GetCoordinator(), request)
+		return err
+	}
+	h.check(reserve(batch))
+	for _, phase := range []string{"during", "after"} {
+		if err := reserve(job); err == nil || !strings.Contains(err.Error(), "has been sent there") {
+			t.Errorf("%s the batch job's move, the rank's reservation gives %v, expected a refusal", phase, err)
+		}
+		h.check(h.core.FinishMigration(source, &gangpb.FinishMigrationRequest{Job: getFence(batch), Operation: 100, Commit: true, Pids: []int32{7}}))
+		h.takeMoves(nil)
+	}
+	h.agents[source].load = &gangpb.HostLoad{}
+	h.advance(10 * time.Second)
+	h.check(reserve(job))
 }
 
 func TestBatchJobRestartsAfterItsHostOnlyWithRequeue(t *testing.T) {

@@ -72,7 +72,8 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested, j.GetSpec().GetVMSize())
 	}
 	unlimited := request
-	request.ExcludedHosts = slices.Concat(request.ExcludedHosts, limits.GetAvoidHosts())
+	avoidedHosts := slices.Concat(limits.GetAvoidHosts(), c.listNeighborDestinations(j.GetRanks()[ranks[0]].GetHost()))
+	request.ExcludedHosts = slices.Concat(request.ExcludedHosts, avoidedHosts)
 	preferred := request
 	preferred.ExcludedHosts = slices.Concat(request.ExcludedHosts, limits.GetFailedDestinations())
 	for _, request := range []scheduler.MigrationRequest{preferred, request} {
@@ -83,6 +84,8 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 	unlimited.MaxNoise = 0
 	if h := cluster.SelectDestination(unlimited); h != nil && slices.Contains(limits.GetAvoidHosts(), h.Name) {
 		return nil, fmt.Errorf("host %s has room, but the job has just had noise or a failure there", h.Name)
+	} else if h != nil && slices.Contains(avoidedHosts, h.Name) {
+		return nil, fmt.Errorf("host %s has room, but a batch job that slows these ranks has been sent there", h.Name)
 	} else if h != nil {
 		return nil, fmt.Errorf("host %s has room, but %s, expected at most %.2f", h.Name, h.DescribeNoise(), request.MaxNoise)
 	}

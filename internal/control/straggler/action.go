@@ -48,7 +48,9 @@ type Action struct {
 	Duration  time.Duration
 	// PredictedCost is the job time that the action is expected to lose.
 	PredictedCost time.Duration
-	AvoidHosts    []string
+	// PredictedPreparation is the least time for which the job runs on before a migration stops it.
+	PredictedPreparation time.Duration
+	AvoidHosts           []string
 	// MaxNoise is the most noise that the destination of a migration may have, from 0 to 1.
 	MaxNoise float64
 	// MaxDestinationCount is the number of hosts over which a migration may spread Ranks. 0 means 1.

@@ -47,11 +47,16 @@ func (m *Mitigator) isDue(now time.Time, a *attempt, windowCount time.Duration) 
 	return !a.appliedTime.IsZero() && now.Sub(a.appliedTime) >= effectDelay+windowCount*m.detector.GetWindow()
 }
 
+// isGain takes the job's loss against a.level.
+func (a *attempt) isGain(loss detection.PaceLoss) bool {
+	return -loss.Share >= minGainShare*a.worst.GetSlowdown()
+}
+
 // isEffective compares the job's pace before and after the remedy. Where that is impossible, as when a
 // save has begun meanwhile or another host is as noisy, the host's own findings decide.
 func (m *Mitigator) isEffective(host *hostState, a *attempt) bool {
 	if loss := m.detector.MeasureLoss(a.level, a.appliedTime.Add(effectDelay)); loss.IsKnown && !m.isHiddenByOtherHosts(a) {
-		return -loss.Share >= minGainShare*a.worst.GetSlowdown()
+		return a.isGain(loss)
 	}
 	return !host.hasStraggler
 }

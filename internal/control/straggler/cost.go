@@ -18,16 +18,22 @@ const (
 	// precopySlowdown is how many times as long a byte takes in a pre-copy as in a blackout. A pre-copy is paced,
 	// passes two stores and lacks the CPUs of the ranks. journal/direct-moves.md has the measurements.
 	precopySlowdown = 3
+	// From minProbedHostBytes of memory on a host, a move's cost depends enough on the links to measure them. A probe
+	// above slowLinkBytesPerSecond may have been limited by the agent's CPUs, and only confirms defaultBytesPerSecond.
+	minProbedHostBytes     = 1 << 30
+	slowLinkBytesPerSecond = defaultBytesPerSecond / 2
 )
 
 // costModel estimates the job time that a move loses. For a migration, that only decides whether a
 // pre-copy starts, which measures the cost before the job stops.
 type costModel struct {
 	// saveBytesPerSecond is the rate of one host in the last save. Saves are paced, so a migration is at
-	// least as fast, and linkBytesPerSecond is the best that a pre-copy has measured, or 0.
+	// least as fast, and linkBytesPerSecond is the best that a probe has measured, or 0.
 	saveBytesPerSecond, linkBytesPerSecond float64
+	hasMeasuredSave                        bool
 	// changingBytes is what one VM rewrites between checkpoints. Pre-copy cannot get ahead of it.
 	changingBytes float64
+	vmCount       int     // of the last checkpoint
 	imageBytes    float64 // of the average VM; 0 before the first checkpoint
 	// residentBytes is a moving average of the memory that a VM uses. It exceeds imageBytes if the VM has grown since the checkpoint.
 	residentBytes float64
@@ -50,10 +56,21 @@ func (c *costModel) recordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64,
 		c.imageBytes += float64(size) / vmCount
 	}
 	// storedBytes includes the job directory, which does not move.
-	c.changingBytes = min(float64(storedBytes)/vmCount, c.imageBytes)
+	c.changingBytes, c.vmCount = min(float64(storedBytes)/vmCount, c.imageBytes), len(sizeBytesByVM)
 	if hostBytes := float64(storedBytes) / float64(max(hostCount, 1)); hostBytes >= minMeasuredBytes && duration > 0 {
-		c.saveBytesPerSecond = hostBytes / duration.Seconds()
+		c.saveBytesPerSecond, c.hasMeasuredSave = hostBytes/duration.Seconds(), true
 	}
+}
+
+func (c *costModel) recordPresave(presavedBytes uint64) {
+	c.changingBytes = max(0, c.changingBytes-float64(presavedBytes)/float64(max(c.vmCount, 1)))
+}
+
+func (c *costModel) recordLinkProbe(bytesPerSecond float64) {
+	if bytesPerSecond >= slowLinkBytesPerSecond {
+		bytesPerSecond = max(bytesPerSecond, defaultBytesPerSecond)
+	}
+	c.linkBytesPerSecond = max(c.linkBytesPerSecond, bytesPerSecond)
 }
 
 // observeMemory takes one of the sampleCount samples that the job reports in each interval.
@@ -86,20 +103,38 @@ func (c *costModel) predictDirectMigration(vmCount int) time.Duration {
 	if c.measuredDirectCost > 0 {
 		return time.Duration(vmCount) * c.measuredDirectCost
 	}
-	return max(c.predictMigration(vmCount), c.predictBlackout(float64(vmCount)*max(c.imageBytes, c.residentBytes)))
+	return max(c.predictMigration(vmCount), c.predictBlackout(float64(vmCount)*(c.getMemoryBytes()-c.getSavedStableBytes())))
+}
+
+func (c *costModel) getMemoryBytes() float64 { return max(c.imageBytes, c.residentBytes) }
+
+// getSavedStableBytes returns the memory of one VM that a destination can read from the last checkpoint.
+func (c *costModel) getSavedStableBytes() float64 { return max(0, c.imageBytes-c.changingBytes) }
+
+// predictPreparation returns the least time from the start of a migration until its blackout.
+func (c *costModel) predictPreparation(vmCount int, isDirect bool) time.Duration {
+	if isDirect {
+		return c.predictTransfer(float64(vmCount) * c.getSavedStableBytes())
+	}
+	return c.predictTransfer(float64(vmCount) * max(0, c.getMemoryBytes()-c.changingBytes))
 }
 
 func (c *costModel) predictBlackout(byteCount float64) time.Duration {
+	return fixedMigrationCost + c.predictTransfer(byteCount)
+}
+
+func (c *costModel) predictTransfer(byteCount float64) time.Duration {
 	bytesPerSecond := cmp.Or(c.linkBytesPerSecond, defaultBytesPerSecond)
-	if c.imageBytes > 0 {
+	if c.hasMeasuredSave {
 		bytesPerSecond = max(bytesPerSecond, c.saveBytesPerSecond)
 	}
-	return fixedMigrationCost + toDuration(byteCount/bytesPerSecond)
+	return toDuration(byteCount / bytesPerSecond)
 }
 
 // predictRestart returns the cost of a restart that fetches the images of vmCount VMs.
 func (c *costModel) predictRestart(vmCount int, lostWork time.Duration) time.Duration {
-	return fixedRestartCost + lostWork + toDuration(float64(vmCount)*c.imageBytes/c.saveBytesPerSecond)
+	byteCount := float64(vmCount) * c.imageBytes
+	return fixedRestartCost + lostWork + max(toDuration(byteCount/c.saveBytesPerSecond), c.predictTransfer(byteCount))
 }
 
 func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

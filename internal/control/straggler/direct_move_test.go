@@ -19,9 +19,8 @@ func TestMoveIsDirectOnlyIfAPrecopyWouldCostMore(t *testing.T) {
 		isDirect   bool
 		cost       time.Duration
 	}{
-		"strong noise":                     {3, 4e9, true, 4 * time.Second},
-		"weak noise":                       {0.3, 1e9, false, 400 * time.Millisecond},
-		"strong noise, much stable memory": {3, 60e9, false, 400 * time.Millisecond},
+		"strong noise": {3, 4e9, true, 400 * time.Millisecond},
+		"weak noise":   {0.3, 1e9, false, 400 * time.Millisecond},
 	} {
 		s := newSimulation(1, 4, 1, true)
 		s.recordImages(c.imageBytes)
@@ -36,7 +35,7 @@ func TestMoveIsDirectOnlyIfAPrecopyWouldCostMore(t *testing.T) {
 func TestDirectMoveOverASlowLinkIsAbortedAndNotRepeated(t *testing.T) {
 	s := newSimulation(1, 4, 1, true)
 	s.isMoveSlow = true
-	s.recordImages(4e9)
+	s.recordImages(1e9)
 	s.disturbHost("host-1", onset, disturbance{cpu: 3})
 	s.run(onset + 3*time.Second)
 	now, measured := traceStart.Add(s.now), MoveMeasurement{BytesPerSecond: 1e8, PredictedBlackout: 40 * time.Second}
@@ -176,8 +175,8 @@ func TestDirectMoveOfRanksThatHaveGrownIsPricedByResidentMemory(t *testing.T) {
 		rank.sample.MemoryBytes = 3e9
 	}
 	s.disturbHost("host-1", onset, disturbance{cpu: 3})
-	if s.run(2 * onset); len(s.actions) != 1 || s.actions[0].PredictedCost.Round(fixedMigrationCost) != 3*time.Second+fixedMigrationCost {
-		t.Errorf("actions are %v, expected one with a transfer of 3 s", s.actions)
+	if s.run(2 * onset); len(s.actions) != 1 || s.actions[0].PredictedCost.Round(fixedMigrationCost) != 2400*time.Millisecond+fixedMigrationCost {
+		t.Errorf("actions are %v, expected one with a transfer of 3 s, less 0.6 s for the saved stable memory", s.actions)
 	}
 }
 

@@ -46,6 +46,10 @@ type episode struct {
 	isHostSlow bool
 	// wasConfirmed: the loss has had a visible source that is more than the jitter of system work.
 	wasConfirmed bool
+	// isRecurring: it began while its host's recurrence was active.
+	isRecurring bool
+	// failedTrialCount counts the throttles that had no effect.
+	failedTrialCount int
 	// lacksDestination: no single host was quiet and had room for the ranks.
 	lacksDestination bool
 	// wasMoveDelayed: a move has waited because earlier ones had cost too much.
@@ -70,11 +74,13 @@ type hostState struct {
 	noiseTime time.Time
 	// hasStraggler is set if the latest evaluation found one.
 	hasStraggler bool
+	recurrence   recurrence
 
 	// attempt is the re-pin or throttle that is not yet assessed, if any.
 	attempt      *attempt
 	repinBackoff backoff
 	throttles    []*throttle
+	check        *throttleCheck // or nil
 	// throttleBackoffs is by the name of the neighbor.
 	throttleBackoffs map[string]backoff
 	// unthrottledUsage is that of each neighbor before its last trial.
@@ -134,7 +140,7 @@ func (m *Mitigator) extendEpisode(now time.Time, interval time.Duration, host *h
 	worst := slices.MaxFunc(findings, func(a, b detection.Finding) int { return cmp.Compare(a.StallShare, b.StallShare) })
 	if host.episode == nil {
 		interval = now.Sub(worst.Onset)
-		host.episode = &episode{onset: worst.Onset, start: now, baseline: m.detector.ComputeBaseline(worst.Onset)}
+		host.episode = &episode{onset: worst.Onset, start: now, baseline: m.detector.ComputeBaseline(worst.Onset), isRecurring: host.recurrence.isActive(now)}
 	}
 	e := host.episode
 	e.findings, e.worst, e.lossTime, host.noiseTime = findings, worst, now, now
@@ -165,9 +171,7 @@ func (m *Mitigator) endEpisode(now time.Time, host *hostState) {
 		if host.episode.wasMoveDelayed && !m.isMovingFrom(host) {
 			m.limits.trustLevel = 0
 		}
-		if !host.episode.wasConfirmed {
-			m.background.addEpisode(host.episode)
-		}
+		m.recordEndedEpisode(host, host.episode)
 		m.reportEnd(now, host)
 		host.episode, host.hasStraggler = nil, false
 	}

@@ -42,8 +42,10 @@ type Mitigator struct {
 	costs      costModel
 	limits     moveLimits
 	background background
+	durations  noiseDurations
 	move       *move // the migration or restart that is not yet assessed, if any
 	decideTime time.Time
+	workAtRisk time.Duration // as of decideTime
 	stallShare float64
 	// These limit how often ranks are named, on dedicated and on shared CPUs.
 	dedicatedNaming, sharedNaming *rate.Limiter
@@ -106,19 +108,33 @@ func (m *Mitigator) RecordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64,
 	m.costs.recordCheckpoint(sizeBytesByVM, storedBytes, duration, m.detector.CountHosts())
 }
 
+// RecordPresave follows RecordCheckpoint. presavedBytes of its storedBytes had stopped changing before the cut.
+func (m *Mitigator) RecordPresave(presavedBytes uint64) { m.costs.recordPresave(presavedBytes) }
+
+// NeedsLinkRate reports whether a probe of a link between two of the job's hosts could change a decision.
+func (m *Mitigator) NeedsLinkRate() bool {
+	vmsPerHost := float64(m.config.RankCount) / float64(m.config.RanksPerVM*max(m.detector.CountHosts(), 1))
+	return m.config.Enabled && m.costs.linkBytesPerSecond < slowLinkBytesPerSecond && vmsPerHost*m.costs.residentBytes >= minProbedHostBytes
+}
+
+// RecordLinkRate takes the result of such a probe.
+func (m *Mitigator) RecordLinkRate(bytesPerSecond float64) { m.costs.recordLinkProbe(bytesPerSecond) }
+
 // Decide returns the remedies to apply now, and the events since the previous call, which have no job.
 // Call it at least once for each report of a host. workAtRisk is the running time that a restart would lose.
 func (m *Mitigator) Decide(now time.Time, workAtRisk time.Duration) ([]Action, []*gangpb.Event) {
 	interval := max(0, min(now.Sub(m.decideTime), detection.MaxSampleAge))
+	m.workAtRisk = workAtRisk
 	m.decideTime, m.background.startTime = now, cmp.Or(m.background.startTime, now)
 	m.updateEpisodes(now, interval, m.detector.Evaluate(now))
 	m.assessMove(now)
 	for _, name := range slices.Sorted(maps.Keys(m.hosts)) {
 		host := m.hosts[name]
 		m.assessLocalRemedy(now, host)
+		m.checkThrottles(now, host)
 		m.adjustThrottles(now, host)
 		if m.config.Enabled && host.attempt == nil {
-			m.startCheapestRemedy(now, host, workAtRisk)
+			m.startCheapestRemedy(now, host)
 		}
 	}
 	actions, events := m.actions, m.events
@@ -126,11 +142,11 @@ func (m *Mitigator) Decide(now time.Time, workAtRisk time.Duration) ([]Action, [
 	return actions, events
 }
 
-func (m *Mitigator) startCheapestRemedy(now time.Time, host *hostState, workAtRisk time.Duration) {
+func (m *Mitigator) startCheapestRemedy(now time.Time, host *hostState) {
 	if host.hasStraggler && (m.startRepin(now, host) || m.startThrottle(now, host)) {
 		return
 	}
-	m.considerMove(now, host, workAtRisk)
+	m.considerMove(now, host)
 }
 
 // ReportOutcome records the result of an action that Decide returned.

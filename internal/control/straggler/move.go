@@ -51,10 +51,15 @@ func (m *Mitigator) ReviewMove(now time.Time, action Action, measured MoveMeasur
 	return m.ReviewBlackout(now, action, measured, measured.PredictedBlackout)
 }
 
-// IsMoveNeeded reports whether the noise for which action started goes on. A later episode may be far weaker.
+// IsMoveNeeded reports whether the noise for which action started goes on. A later episode may be far weaker,
+// and counts only if the noise was known to recur.
 func (m *Mitigator) IsMoveNeeded(action Action) bool {
 	host := m.hosts[action.Host]
-	return host != nil && m.isMovingFrom(host) && (host.episode == m.move.benefit.episode || len(host.throttles) > 0)
+	if host == nil || !m.isMovingFrom(host) {
+		return false
+	}
+	isRecurring := m.move.benefit.isRecurring && host.recurrence.getLossShare(m.decideTime, host.episode) >= detection.MinStallShare
+	return host.episode == m.move.benefit.episode || len(host.throttles) > 0 || isRecurring
 }
 
 // BeginBlackout records that the migration for action stops the job. It returns false instead while the noise could still be
@@ -65,18 +70,19 @@ func (m *Mitigator) BeginBlackout(now time.Time, action Action) bool {
 		return true
 	}
 	hasLasted := now.Sub(m.move.benefit.episode.start) >= minEpisodeAge && (host.hasStraggler || now.Sub(host.noiseTime) > 2*episodeTimeout)
-	m.move.isInBlackout = hasLasted || m.move.benefit.isThrottled
+	m.move.isInBlackout = hasLasted || m.move.benefit.isThrottled || m.move.benefit.isRecurring
 	return m.move.isInBlackout
 }
 
 // ReviewBlackout returns ErrTooCostly if the migration for action is not worth remainingTime more of its blackout.
 func (m *Mitigator) ReviewBlackout(now time.Time, action Action, measured MoveMeasurement, remainingTime time.Duration) error {
-	if host := m.hosts[action.Host]; host == nil || !m.isMovingFrom(host) {
+	host := m.hosts[action.Host]
+	if host == nil || !m.isMovingFrom(host) {
 		return nil
 	}
 	m.move.action.PredictedCost = measured.PredictedBlackout
 	m.costs.recordMeasurement(measured, m.countVMs(action.Ranks), action.IsDirect)
-	if m.move.benefit.estimateGain(now) < remainingTime {
+	if gain, _ := m.estimateGain(now, host, m.move.benefit); gain < remainingTime {
 		return ErrTooCostly
 	}
 	return nil
@@ -95,7 +101,7 @@ func (m *Mitigator) finishMove(now time.Time, host *hostState, action Action, ou
 			m.limits.recordPaidMove(now, finished.benefit.episode.wasMoveDelayed)
 		}
 		m.costs.recordBlackout(cost, m.countVMs(action.Ranks), action.IsDirect)
-		finished.appliedTime = now
+		finished.appliedTime, host.recurrence = now, recurrence{}
 		host.episode, host.attempt, host.hasStraggler, host.failedMoveCount, host.noiseTime = nil, nil, false, 0, now
 		return
 	}
@@ -103,6 +109,9 @@ func (m *Mitigator) finishMove(now time.Time, host *hostState, action Action, ou
 	e := finished.benefit.episode
 	switch {
 	case errors.Is(outcome.Err, ErrNoDestination) || status.Code(outcome.Err) == codes.ResourceExhausted:
+		if !e.lacksDestination {
+			host.moveRetryTime = now // The next request accepts more destinations.
+		}
 		e.lacksDestination, host.failedMoveCount = true, 0
 		m.reportRefusal(now, e, finished.attempt, outcome.Err.Error())
 	case errors.Is(outcome.Err, ErrNoiseEnded) || errors.Is(outcome.Err, ErrTooCostly):

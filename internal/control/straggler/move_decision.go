@@ -14,14 +14,17 @@ const (
 	// A direct move with a blackout of minEpisodeAge or more takes about as long to prepare, which costs the job
 	// nothing. So it begins at preparationAge, when all disturbed ranks are known, and only its blackout waits.
 	preparationAge = 300 * time.Millisecond
-	// Noise is expected to last as long again as it has, and at least moveHorizon. A host that had
-	// noise within that time is no destination.
+	// Noise is expected to last as long again as it has, as long as the job's earlier noise did, and at least
+	// moveHorizon. A host that had noise within that time is no destination.
 	moveHorizon = 15 * time.Second
 	// strongHorizon replaces it for a loss of strongStallShare, under which a pre-copy underestimates the link.
 	strongHorizon = 25 * time.Second
 	// From strongStallShare on, CPU noise needs no confirmation by the pace, whose history may hold earlier noise.
-	// A smaller loss during a save may be the save's own, and counts once that has ended.
 	strongStallShare = 0.2
+	// A smaller loss during a save may be system work that the save displaces. That leaves a host within minSaveEpisodeAge.
+	minSaveEpisodeAge = 5 * time.Second
+	// A move starts only if its noise is expected to last minPreparationRatio times as long as its preparation at the link's rate.
+	minPreparationRatio = 2
 	// analyticsWeight is the job time that a second of a stopped neighbor is worth.
 	analyticsWeight = 0.1
 	// minNoiseLimit is the noise that a destination may always have.
@@ -78,14 +81,31 @@ type moveBenefit struct {
 	// lossShare is the share of time that the job would regain. isThrottled: that is the neighbors' instead.
 	lossShare   float64
 	isThrottled bool
+	// isRecurring: the host's noise keeps returning, so the move does not depend on this episode.
+	isRecurring bool
 }
 
-func (b moveBenefit) estimateGain(now time.Time) time.Duration {
-	horizon := moveHorizon
-	if b.lossShare >= strongStallShare {
-		horizon = strongHorizon
+// estimateRemainder returns how long a loss of lossShare that began at onset is expected to go on.
+func (m *Mitigator) estimateRemainder(now, onset time.Time, lossShare float64) time.Duration {
+	age := now.Sub(onset)
+	if lossShare < strongStallShare {
+		return max(moveHorizon, age)
 	}
-	return scaleDuration(max(horizon, now.Sub(b.episode.onset)), b.lossShare)
+	return max(strongHorizon, age, m.durations.computeMeanRemainder(age))
+}
+
+// estimateGain returns the job time that leaving host is expected to save, and for how long its noise is expected.
+func (m *Mitigator) estimateGain(now time.Time, host *hostState, b moveBenefit) (gain, remainder time.Duration) {
+	if !b.isRecurring || host.episode == b.episode {
+		remainder = m.estimateRemainder(now, b.episode.onset, b.lossShare)
+		gain = scaleDuration(remainder, b.lossShare)
+	}
+	if b.isRecurring {
+		lossShare := host.recurrence.getLossShare(now, host.episode)
+		recurringRemainder := m.estimateRemainder(now, host.recurrence.onset, lossShare)
+		gain, remainder = max(gain, scaleDuration(recurringRemainder, lossShare)), max(remainder, recurringRemainder)
+	}
+	return gain, remainder
 }
 
 // isPaidFor reports whether the noise has already cost minStallRatio times as much as action will.
@@ -99,7 +119,7 @@ func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit 
 		loss := m.detector.MeasureLoss(e.baseline, slices.MaxFunc([]time.Time{e.onset, e.remedyTime}, time.Time.Compare))
 		// The mean since the onset keeps a burst from making weak noise strong.
 		isStrong := min(e.worst.StallShare, e.stall.Seconds()/now.Sub(e.onset).Seconds()) >= strongStallShare
-		isDistinct := isStrong || !m.isTransferring || m.isMovingFrom(host)
+		isDistinct := isStrong || !m.isTransferring || m.isMovingFrom(host) || now.Sub(e.start) >= minSaveEpisodeAge
 		switch age := now.Sub(e.onset); {
 		case isStrong && e.worst.Cause == detection.CauseCPU && e.worst.IsDedicated && !e.worst.IsUntimed:
 			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
@@ -113,7 +133,7 @@ func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit 
 		}
 	}
 	for _, t := range host.throttles {
-		if now.Sub(t.episode.onset) >= 2*moveHorizon && !t.lacksEvidence(now) && len(m.listAffectedRanks(t.episode)) > 0 {
+		if now.Sub(t.episode.onset) >= 2*moveHorizon && !t.lacksEvidence(now) && !t.isDoubted && len(m.listAffectedRanks(t.episode)) > 0 {
 			return moveBenefit{episode: t.episode, lossShare: analyticsWeight * (1 - t.share), isThrottled: true}
 		}
 	}
@@ -121,7 +141,7 @@ func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit 
 }
 
 // considerMove starts a migration or a restart if leaving the host is expected to pay.
-func (m *Mitigator) considerMove(now time.Time, host *hostState, workAtRisk time.Duration) {
+func (m *Mitigator) considerMove(now time.Time, host *hostState) {
 	if now.Before(host.moveRetryTime) || m.move != nil && !m.isMovingFrom(host) {
 		return
 	}
@@ -129,12 +149,14 @@ func (m *Mitigator) considerMove(now time.Time, host *hostState, workAtRisk time
 	if benefit.lossShare == 0 || len(m.listAffectedRanks(benefit.episode)) == 0 {
 		return
 	}
-	e, action := benefit.episode, m.planMove(now, host, benefit, workAtRisk)
-	isEarly := now.Sub(e.start) < minEpisodeAge
-	if m.move != nil && action.Kind != Restart || isEarly && (!action.IsDirect || action.PredictedCost < minEpisodeAge) {
+	e := benefit.episode
+	benefit.isRecurring = e.isRecurring && e.wasConfirmed && !benefit.isThrottled
+	action := m.planMove(now, host, benefit)
+	isEarly := now.Sub(e.start) < minEpisodeAge && !benefit.isRecurring
+	if m.move != nil && action.Kind != Restart || isEarly && (!action.IsDirect || action.PredictedPreparation+action.PredictedCost < minEpisodeAge) {
 		return
 	}
-	if refusal := m.findRefusal(now, benefit, action); refusal != "" && isEarly {
+	if refusal := m.findRefusal(now, host, benefit, action); refusal != "" && isEarly {
 		return
 	} else if refusal != "" {
 		m.reportRefusal(now, e, &attempt{action: action, worst: e.worst, stall: e.stall}, refusal)
@@ -146,21 +168,23 @@ func (m *Mitigator) considerMove(now time.Time, host *hostState, workAtRisk time
 	m.move.appliedTime = time.Time{}
 	if action.Kind == Restart {
 		// The restart ends this Mitigator, so the lost work is all that it learns of the actual cost.
-		m.move.actualCost = workAtRisk
+		m.move.actualCost = m.workAtRisk
 		m.reportAssessment(now, m.move.attempt, resultStarted, action.Reason)
 	}
 }
 
 // planMove returns the better of a migration and a restart, whether or not it pays.
-func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit, workAtRisk time.Duration) Action {
+func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit) Action {
 	e := benefit.episode
 	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listVMRanks(m.listLeavingRanks(e)), AvoidHosts: m.listAvoidedHosts(now)}
 	vmCount := m.countVMs(action.Ranks)
 	action.PredictedCost = m.costs.predictMigration(vmCount)
 	// During a pre-copy the noise goes on, so under strong noise it costs more than it takes off the blackout.
-	if cost := m.costs.predictDirectMigration(vmCount); precopySlowdown*benefit.lossShare > 1 && cost <= benefit.estimateGain(now) {
+	gain, _ := m.estimateGain(now, host, benefit)
+	if cost := m.costs.predictDirectMigration(vmCount); precopySlowdown*benefit.lossShare > 1 && cost <= gain {
 		action.IsDirect, action.PredictedCost = true, cost
 	}
+	action.PredictedPreparation = m.costs.predictPreparation(vmCount, action.IsDirect)
 	action.MaxNoise = max(minNoiseLimit, maxNoiseRatio*e.worst.LostShare)
 	if !e.worst.IsDedicated {
 		action.MaxNoise = 1 // Hosts that share CPUs measure each other's ranks as noise.
@@ -177,7 +201,7 @@ func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit
 	if m.move != nil {
 		copyStall = max(0, e.stall-m.move.stall)
 	}
-	restartCost := m.costs.predictRestart(vmCount, max(0, workAtRisk-copyStall))
+	restartCost := m.costs.predictRestart(vmCount, max(0, m.workAtRisk-copyStall))
 	isMigrationWorse := host.failedMoveCount >= maxFailedMoves && e.stall >= restartCost || max(action.PredictedCost, copyStall) >= minStallRatio*restartCost
 	if isMigrationWorse && m.costs.imageBytes > 0 && !benefit.isThrottled {
 		action.Kind, action.PredictedCost, action.IsDirect = Restart, restartCost, false
@@ -186,8 +210,9 @@ func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit
 }
 
 // findRefusal returns why action would not help or not pay, or "".
-func (m *Mitigator) findRefusal(now time.Time, benefit moveBenefit, action Action) string {
+func (m *Mitigator) findRefusal(now time.Time, host *hostState, benefit moveBenefit, action Action) string {
 	e := benefit.episode
+	gain, remainder := m.estimateGain(now, host, benefit)
 	comparableCount, noisierCount := m.countOtherNoisyHosts(action.Host, e.worst.StallShare)
 	switch {
 	case m.limits.backoff.isActive(now) && e.worst.GetSlowdown() < minStallRatio*m.limits.ineffectiveSlowdown:
@@ -198,8 +223,10 @@ func (m *Mitigator) findRefusal(now time.Time, benefit moveBenefit, action Actio
 		return "most of the job's hosts are noisy"
 	case action.Kind == Restart && e.stall < action.PredictedCost,
 		// The gain comes only once the job has left the comparable hosts too.
-		action.Kind == Migrate && benefit.estimateGain(now) < time.Duration(1+comparableCount)*action.PredictedCost:
+		action.Kind == Migrate && gain < time.Duration(1+comparableCount)*action.PredictedCost:
 		return ErrTooCostly.Error()
+	case action.Kind == Migrate && remainder < minPreparationRatio*action.PredictedPreparation:
+		return fmt.Sprintf("the noise is expected to end before a move would: its preparation takes at least %.0f s", action.PredictedPreparation.Seconds())
 	case action.Kind == Migrate && m.limits.isExceeded(now, action.PredictedCost) && !benefit.isPaidFor(now, action):
 		e.wasMoveDelayed = true
 		return ErrTooCostly.Error()

@@ -281,18 +281,17 @@ func TestSystemWorkThatASaveDisplacesIsNotNoise(t *testing.T) {
 	}
 }
 
-func TestOnlyStrongNoiseMovesRanksDuringASave(t *testing.T) {
+func TestWeakNoiseMovesRanksDuringASaveOnceItHasLasted(t *testing.T) {
 	for slowdown, expectedCount := range map[float64]int{0.2: 0, 0.5: 1} {
 		s := newSimulation(1, 4, 1, true)
 		s.run(onset)
 		s.setSaving(true)
 		s.disturbHost("host-1", onset, disturbance{cpu: slowdown})
-		if s.run(10 * time.Second); len(s.actions) != expectedCount {
-			t.Errorf("slowdown %v: actions during the save are %v, expected %d", slowdown, s.actions, expectedCount)
+		if s.run(minSaveEpisodeAge); len(s.actions) != expectedCount {
+			t.Errorf("slowdown %v: the first actions are %v, expected %d", slowdown, s.actions, expectedCount)
 		}
-		s.setSaving(false)
 		if s.run(2 * time.Second); len(s.listActions(Migrate)) != 1 {
-			t.Errorf("slowdown %v: actions are %v, expected one migration by 2 s after the save", slowdown, s.actions)
+			t.Errorf("slowdown %v: actions are %v, expected one migration during the save", slowdown, s.actions)
 		}
 	}
 }

@@ -33,6 +33,7 @@ func TestMoveFollowsTwoFailedOnes(t *testing.T) {
 	s := newSimulation(1, 4, 1, true)
 	// Images of this size make a restart cost minutes.
 	s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{3e11}, 4), 4e7, time.Second)
+	s.mitigator.RecordLinkRate(1e12)
 	s.moveErr = errors.New("the destination is unreachable")
 	s.disturbHost("host-1", onset, disturbance{cpu: 1})
 	for len(s.listActions(Migrate)) < maxFailedMoves && s.now < time.Minute {

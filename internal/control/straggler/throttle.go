@@ -49,6 +49,11 @@ type throttle struct {
 	periodStart time.Time
 	// measureTime is when the job's loss was last known.
 	measureTime time.Time
+	// trial is set once that of this neighbor alone has been effective. The flags are those of its throttleCheck.
+	trial                *attempt
+	isDoubted, isChecked bool
+	// explainedTime is the last time at which mayExplainLoss held.
+	explainedTime time.Time
 }
 
 // lacksEvidence reports whether the job has shown no pace for a long time, as after its last MPI call.
@@ -71,7 +76,8 @@ func (m *Mitigator) selectNeighbor(now time.Time, host *hostState) (neighbor det
 	}
 	candidates := slices.DeleteFunc(slices.Clone(m.detector.ListNeighbors(host.name)), func(n detection.Neighbor) bool {
 		isLate := !mayBeLate && n.AgeSeconds < now.Sub(host.episode.start).Seconds()
-		return isLate || isZoneHarmless && !isCgroup(n.Name) || n.CPUs < minCPUs || computeLoad(n) < minNeighborLoad || host.findThrottle(n.Name) != nil || host.throttleBackoffs[n.Name].isActive(now)
+		return isLate || isZoneHarmless && !isCgroup(n.Name) || n.CPUs < minCPUs || computeLoad(n) < minNeighborLoad || host.findThrottle(n.Name) != nil ||
+			host.throttleBackoffs[n.Name].isActive(now) || host.isUnderCheck(n.Name)
 	})
 	if len(candidates) == 0 {
 		return neighbor, false
@@ -88,13 +94,20 @@ func (m *Mitigator) selectNeighbor(now time.Time, host *hostState) (neighbor det
 	return slices.MaxFunc(candidates, func(a, b detection.Neighbor) int { return cmp.Compare(computeSuspicion(a), computeSuspicion(b)) }), true
 }
 
-// startThrottle begins the trial of the next neighbor that can have caused the host's episode.
+// startThrottle begins the trial of the next neighbor that can have caused the host's episode. Once the episode
+// has had a trial without effect, and has cost as much as a move would, a move that pays takes the trial's place.
 func (m *Mitigator) startThrottle(now time.Time, host *hostState) (isStarted bool) {
 	neighbor, exists := m.selectNeighbor(now, host)
-	if exists {
-		m.throttleNeighbor(now, host, neighbor)
+	if !exists {
+		return false
 	}
-	return exists
+	if e := host.episode; e.failedTrialCount > 0 && e.stall >= m.costs.predictMigration(m.countVMs(m.listVMRanks(m.listLeavingRanks(e)))) {
+		if m.considerMove(now, host); m.isMovingFrom(host) {
+			return false
+		}
+	}
+	m.throttleNeighbor(now, host, neighbor)
+	return true
 }
 
 // startJointThrottle begins one trial of all neighbors, none of which has done the harm alone.
@@ -117,7 +130,7 @@ func (m *Mitigator) startJointThrottle(now time.Time, host *hostState) (isStarte
 func (m *Mitigator) throttleNeighbor(now time.Time, host *hostState, neighbor detection.Neighbor) {
 	e := host.episode
 	host.unthrottledUsage[neighbor.Name] = neighbor
-	t := &throttle{neighbor: neighbor, episode: e, share: minShare, fullLoss: e.worst.StallShare, reference: e.baseline, periodStart: now, measureTime: now}
+	t := &throttle{neighbor: neighbor, episode: e, share: minShare, fullLoss: e.worst.StallShare, reference: e.baseline, periodStart: now, measureTime: now, explainedTime: now}
 	host.throttles = append(host.throttles, t)
 	action := m.buildThrottleAction(host, t)
 	action.Reason = fmt.Sprintf("throttled %s on %s, because %s", describeNeighbor(neighbor.Name), host.name, e.worst)
@@ -170,8 +183,12 @@ func (m *Mitigator) finishThrottleTrial(now time.Time, host *hostState, a *attem
 		gain := -m.detector.MeasureLoss(a.level, a.appliedTime.Add(effectDelay)).Share
 		t.fullLoss = max(t.fullLoss, gain/(1+max(0, gain)))
 		delete(host.throttleBackoffs, name)
+		if a.jointNeighbors == nil {
+			t.trial = a
+		}
 		return
 	}
+	t.episode.failedTrialCount++
 	m.setShare(now, host, t, 1)
 	host.delayThrottle(now, name)
 	for _, other := range a.jointNeighbors {
@@ -185,7 +202,7 @@ func (m *Mitigator) finishThrottleTrial(now time.Time, host *hostState, a *attem
 	if isCommodity && a.jointNeighbors == nil && (!hasNext || host.throttleBackoffs[next.Name].delay > 0) && m.startJointThrottle(now, host) {
 		return
 	}
-	if !m.startThrottle(now, host) && isCommodity {
+	if !m.startThrottle(now, host) && isCommodity && !m.isMovingFrom(host) {
 		m.detector.AcceptAsQuiet(host.name) // The ranks have more work, and the batch job was a coincidence.
 		host.hasStraggler = false
 	}
@@ -199,10 +216,10 @@ func (m *Mitigator) adjustThrottles(now time.Time, host *hostState) {
 		case !isRunning: // The neighbor has ended, or the job has left the host.
 			m.setShare(now, host, t, 1)
 		case now.Sub(t.periodStart) < m.getControlPeriod():
-		case host.attempt != nil:
+		case host.attempt != nil || t.isDoubted:
 			m.setShare(now, host, t, t.share) // The trial of a remedy needs a constant load.
 		default:
-			m.setShare(now, host, t, m.computeShare(now, t))
+			m.setShare(now, host, t, min(m.computeShare(now, t), m.getMaxShare(now, t)))
 		}
 	}
 }

@@ -163,6 +163,10 @@ func (j *job) execute(command *workerpb.Command, result *workerpb.Result) error 
 	case *workerpb.Command_Repin:
 		result.Repinned = j.repinRanks(step.Repin.Ranks)
 		return nil
+	case *workerpb.Command_Probe:
+		if command.Operation == 0 {
+			return j.probeLink(step.Probe, result)
+		}
 	case *workerpb.Command_Redirect:
 		j.replicas.Load().redirect(command.Sequence, step.Redirect)
 		return nil

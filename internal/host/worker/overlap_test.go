@@ -80,3 +80,16 @@ func TestProbeMeasuresTheLinkFromTheSource(t *testing.T) {
 	h.runSteps(h.a, 2, newFinish())
 	h.expectFailure(probe(), workerpb.Transient)
 }
+
+func TestProbeWithoutAnOperationMeasuresALink(t *testing.T) {
+	h := newHarness(t, longInterval)
+	newProbe := func(step *workerpb.Probe) *workerpb.Command {
+		step.MaxDuration = durationpb.New(time.Hour)
+		return h.addFence(0, &workerpb.Command{Step: &workerpb.Command_Probe{Probe: step}})
+	}
+	reference := h.execute(h.a, newProbe(&workerpb.Probe{})).ProbeReference
+	result := h.execute(h.b, newProbe(&workerpb.Probe{SourceAddress: h.job.Addresses["a"].Control, Reference: reference, MaxBytes: 4 << 20}))
+	if result.Failure != nil || result.BytesPerSecond <= 0 {
+		t.Errorf("the probe gives %v, expected a rate", result)
+	}
+}

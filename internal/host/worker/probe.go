@@ -45,6 +45,20 @@ func (j *job) serveProbe(current *operation) ([]byte, error) {
 	return image.GetReference(), nil
 }
 
+// probeLink executes a Probe that belongs to no operation. Without a source, this host serves as one for step.MaxDuration.
+func (j *job) probeLink(step *workerpb.Probe, result *workerpb.Result) (err error) {
+	current := newOperation(j.ctx, 0)
+	current.ctx = current.lifetime
+	if step.SourceAddress != "" {
+		defer current.release()
+		return j.probeSource(current, step, result)
+	}
+	result.ProbeReference, err = j.serveProbe(current)
+	context.AfterFunc(current.lifetime, current.release)
+	time.AfterFunc(step.MaxDuration.AsDuration(), current.cancel)
+	return err
+}
+
 // probeSource measures the rate at which this host can read a frozen rank's memory from the source.
 func (j *job) probeSource(current *operation, step *workerpb.Probe, result *workerpb.Result) error {
 	image, err := j.config.Store.OpenImage(current.ctx, j.id, step.Reference, []string{step.SourceAddress})
