@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -20,7 +22,7 @@ type FileUpload struct {
 }
 
 // PutFiles writes files into the directory of a running MPI job, each atomically and in order. It
-// returns once they are in a checkpoint or the job has succeeded. If the job restarts before that, it writes them again.
+// returns once they are in a checkpoint or the job has succeeded. If the job restarts before that, it writes those again that the checkpoint precedes.
 func (c *Client) PutFiles(ctx context.Context, idOrName string, files []FileUpload) error {
 	for _, file := range files {
 		switch info, err := os.Stat(file.LocalPath); {
@@ -38,9 +40,9 @@ func (c *Client) PutFiles(ctx context.Context, idOrName string, files []FileUplo
 		return err
 	}
 	request.Job = job.GetId()
-	// The job may have consumed a file, so no incarnation gets one twice.
+	// The job may have consumed a file, so its directory recognizes the ID of one that it has received.
 	var incarnation uint64
-	writtenCount := 0
+	writtenCount, firstFileID := 0, 1+rand.Uint64N(math.MaxInt64)
 	return repeatTransfer(ctx, func() error {
 		job, err := c.GetJob(ctx, request)
 		if err != nil {
@@ -53,7 +55,7 @@ func (c *Client) PutFiles(ctx context.Context, idOrName string, files []FileUplo
 			incarnation, writtenCount = job.GetIncarnation(), 0
 		}
 		for ; writtenCount < len(files); writtenCount++ {
-			if err := c.putFile(ctx, job, files[writtenCount]); err != nil {
+			if err := c.putFile(ctx, job, files[writtenCount], firstFileID+uint64(writtenCount)); err != nil {
 				return err
 			}
 		}
@@ -99,7 +101,7 @@ func (c *Client) saveIncarnation(ctx context.Context, job *gangpb.Job) error {
 	return nil
 }
 
-func (c *Client) putFile(ctx context.Context, job *gangpb.Job, upload FileUpload) error {
+func (c *Client) putFile(ctx context.Context, job *gangpb.Job, upload FileUpload, fileID uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	file, err := os.Open(upload.LocalPath)
@@ -121,6 +123,7 @@ func (c *Client) putFile(ctx context.Context, job *gangpb.Job, upload FileUpload
 	}
 	err = stream.Send(&gangpb.PutFileRequest{
 		JobId: job.GetId(), Incarnation: job.GetIncarnation(), Path: []byte(upload.JobPath), Mode: uint32(info.Mode().Perm()), SizeBytes: uint64(info.Size()),
+		FileId: fileID,
 	})
 	for remainingBytes := info.Size(); remainingBytes > 0 && err == nil; remainingBytes -= uploadChunkBytes {
 		data := make([]byte, min(remainingBytes, uploadChunkBytes))

@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -25,9 +26,9 @@ const commitMarker = "\n"
 
 // PutFile atomically creates or replaces the file that header describes below mountPath. A child process
 // does so, because the process that serves a job directory must not access it. The file appears only if beginCommit,
-// which follows the last read of contents, succeeds.
+// which follows the last read of contents, succeeds, and the directory has not received one with the same file ID.
 func PutFile(ctx context.Context, mountPath string, spec *gangpb.JobSpec, header *gangpb.PutFileRequest, contents io.Reader, beginCommit func() error) error {
-	argument, err := encodeArgument(&gangpb.PutFileRequest{Incarnation: header.GetIncarnation(), Path: header.GetPath(), Mode: header.GetMode(), SizeBytes: header.GetSizeBytes()})
+	argument, err := encodeArgument(&gangpb.PutFileRequest{Incarnation: header.GetIncarnation(), Path: header.GetPath(), Mode: header.GetMode(), SizeBytes: header.GetSizeBytes(), FileId: header.GetFileId()})
 	if err != nil {
 		return err
 	}
@@ -74,9 +75,12 @@ func runFileWriter(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	temporaryName := prefix + rand.Text()
+	temporaryName := prefix + rand.Text() + dirformat.FormatPutFileID(header.GetFileId())
 	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if errors.Is(err, syscall.EALREADY) {
+		_, err = io.CopyN(io.Discard, stdin, int64(header.GetSizeBytes())+int64(len(commitMarker)))
+		return err
+	} else if err != nil {
 		return err
 	}
 	if _, err = io.CopyN(file, stdin, int64(header.GetSizeBytes())); err == nil {
@@ -90,6 +94,9 @@ func runFileWriter(arguments []string) error {
 	}
 	if err != nil {
 		_ = root.Remove(temporaryName)
+	}
+	if errors.Is(err, syscall.EALREADY) {
+		return nil
 	}
 	return err
 }

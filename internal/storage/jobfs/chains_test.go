@@ -350,3 +350,49 @@ func TestFilesKeepTheirGroupsAlongAChain(t *testing.T) {
 	}
 	jobfs.ExpectEqual(t, "chgrp to a foreign group fails", first.Mount(1, 3).RunShell("chgrp 61003 copy").Run() != nil, true)
 }
+
+func TestOverlayUndoesWhatAnEarlierTransferLeftInTheUpload(t *testing.T) {
+	directory := jobfs.CreateFiles(t.TempDir(), map[string]string{"forcing": "input", "queue/task": "task"})
+	model, mount := runAfter(t, directory, "mkdir work; printf 1 >work/tile; printf 1 | tee preliminary edited copied forcing; mv queue taken")
+	early, _ := runAfter(t, directory, "true")
+	model.ApplyOutput(directory)
+	jobfs.RunOnHost(directory, "printf user >edited; touch -d @1 edited; cp -p copied copy")
+	model.RunScript(t, mount, "printf 22 >preliminary")
+	model.RunScript(t, mount, "rm -r work preliminary edited copied forcing; mv taken done")
+	// The middle job of a chain was uploaded before the transfer.
+	writer := sparsetest.NewWriter(nil)
+	jobfs.Check(chains.OverlayInput(t.Context(), early.Image, []chains.Overlay{getOverlay(model, "")}, writer, chains.OverlayOptions{WorkingDirectory: directory}))
+	early.Image = writer.Finish()
+	for _, predecessor := range []*jobfs.TestJob{model, early} {
+		_, mount := runAfter(t, directory, "true", getOverlay(predecessor, ""))
+		jobfs.ExpectTree(t, mount.Config.Path, map[string]string{"edited": `644 "user"`, "copy": `644 "1"`, "done": "directory 755", "done/task": `644 "task"`})
+	}
+}
+
+func TestOverlayUndoesARolledBackOutputInTheUpload(t *testing.T) {
+	directory := jobfs.CreateFiles(t.TempDir(), map[string]string{"namelist": "warm", "edited": "input", "script": "run", "grids/coarse": "grid"})
+	model, mount := runAfter(t, directory, "true")
+	image := model.Image
+	model.RunScript(t, mount, "printf cold | tee namelist edited; mkdir crash; touch crash/marker; chmod 600 script; rm -r grids")
+	model.ApplyOutput(directory)
+	jobfs.RunOnHost(directory, "printf user >edited; touch -d @1 edited")
+	model.Stop()
+	model.LaterOutput, model.Image, model.VolumeImages = model.Image, image, nil
+	model.StartServer()
+	model.RunScript(t, model.Mount(0, 0), "true")
+	_, mount = runAfter(t, directory, "true", getOverlay(model, ""))
+	jobfs.ExpectTree(t, mount.Config.Path, map[string]string{
+		"namelist": `644 "warm"`, "edited": `644 "user"`, "script": `644 "run"`, "grids": "directory 755", "grids/coarse": `644 "grid"`,
+	})
+}
+
+func TestOverlayFillsAnOutputDirectoryInTheWorkingDirectory(t *testing.T) {
+	directory := jobfs.CreateFiles(t.TempDir(), map[string]string{"results/level": "old"})
+	model, _ := runAfter(t, directory, "printf new >level")
+	for _, outputDirectory := range []string{"results", "nights/second"} {
+		overlay := getOverlay(model, "")
+		overlay.OutputDirectory = filepath.Join(directory, outputDirectory)
+		_, mount := runAfter(t, directory, "true", overlay)
+		jobfs.ExpectEqual(t, "the level in both directories", mount.ReadText("level")+mount.ReadText(outputDirectory+"/level"), "newnew")
+	}
+}

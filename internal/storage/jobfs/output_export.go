@@ -45,6 +45,7 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 		finder.Changes.Notes = notes
 	}
 	finder.omitWrittenVersions(additions.WrittenVersions)
+	finder.Changes.RequireCapableClient()
 	var files []SavedFile
 	for _, entry := range finder.Changes.ListFiles() {
 		file, isAdded := addedContents[finder.files[entry]]

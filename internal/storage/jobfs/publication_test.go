@@ -3,6 +3,7 @@ package jobfs
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -339,4 +340,42 @@ func TestPublicationsEndWithTheJobsFiles(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSyncedFileIsPublishedWhileItIsOpen(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	history, journal := j.openAndWrite("history", unix.O_CREAT, "1"), j.openAndWrite("gauges.db-journal", unix.O_CREAT, "page")
+	Check(errors.Join(unix.Fsync(history), unix.Fsync(journal)))
+	j.mounts[1].WriteText("done-1", "")
+	Must(unix.Write(history, []byte("2")))
+	j.expectPublished("history done-1")
+	ExpectEqual(t, "the history at the first marker", j.readPublished("history"), "1")
+
+	// The header of the next record has overwritten the synced version.
+	j.mounts[1].RunScript(t, "sync history; touch done-2")
+	Must(unix.Pwrite(history, []byte("H"), 0))
+	j.expectPublished("")
+	Check(unix.Fsync(history))
+	j.expectPublished("done-2 history")
+	ExpectEqual(t, "the history at the second marker", j.readPublished("history"), "H2")
+	Check(errors.Join(unix.Close(history), unix.Close(journal)))
+	j.expectPublished("gauges.db-journal")
+}
+
+func TestRestartedJobRefusesAFileOfPutThatItHasReceived(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{})
+	putFile := func(fileID uint64) error {
+		mount := j.MountWithConfig(2, fsclient.MountConfig{RunsDuringCuts: true})
+		name := mount.GetPath(dirformat.PartialPutPrefix + "1-A" + dirformat.FormatPutFileID(fileID))
+		if err := unix.Mknod(name, unix.S_IFREG|0o644, 0); err != nil {
+			return err
+		}
+		return errors.Join(unix.Rename(name, mount.GetPath("observation")), unix.Unlink(mount.GetPath("observation")))
+	}
+	Check(putFile(7))
+	j.Checkpoint(j.mounts...)
+	Check(putFile(8))
+	j.restartMounts()
+	ExpectEqual(t, "the repetition of the saved file", putFile(7), error(unix.EALREADY))
+	ExpectEqual(t, "the repetition of the rolled-back file", putFile(8), nil)
 }

@@ -151,6 +151,9 @@ func (s *Server) continueFrom(ctx context.Context, image sparse.Reader, saved *j
 	if err != nil {
 		return err
 	}
+	if later != nil {
+		s.tree.recordRolledBackOutputs(later)
+	}
 	// With a live base, the host's renames are replayed first.
 	if s.continueSequences(later); later == nil || !s.tree.HasLiveBase {
 		s.renumberUndoneChanges(later)

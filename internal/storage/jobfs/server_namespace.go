@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -110,7 +111,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	if len(create.SymlinkTarget) > dirformat.MaxPathLength {
 		return wire.GuestError(unix.ENAMETOOLONG)
 	}
-	if err := s.checkNewEntry(c, c.node, create.Name); err != nil {
+	if err := cmp.Or(s.checkNewEntry(c, c.node, create.Name), s.tree.checkPutIsNew(c.node, create.Name)); err != nil {
 		return err
 	}
 	if err := prepareChange(c, s.tree.appendFollowerInodes(c.node, create.Name, c.node)...); err != nil {
@@ -247,7 +248,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	if target != nil {
 		replaced = target.Child
 	}
-	if err := s.checkRename(c, rename, moved, newParent, replaced); err != nil || moved == replaced {
+	if err := cmp.Or(s.checkRename(c, rename, moved, newParent, replaced), s.tree.checkPutIsNew(c.node, rename.Name)); err != nil || moved == replaced {
 		return err
 	}
 	s.tree.forgetLockedAbsence(source)
@@ -298,6 +299,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	s.numberLinkedInputs(moved)
 	s.updateFollowers(newParent, rename.NewName, now)
 	s.updateFollowers(c.node, rename.Name, now)
+	s.tree.recordPutReceipt(c.node, rename.Name)
 	s.announceRename(c, moved)
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // For a job that publishes files, the server numbers the events by which a file becomes complete: the last close after
-// writing, a change while nobody has it open for writing, and a new name. An image has these sequences, so that ExportPublication
+// writing, an fsync, a change while nobody has it open for writing, and a new name. An image has these sequences, so that ExportPublication
 // can select and order what is new without any other record.
 
 // PublishedPaths selects job paths.
@@ -241,6 +241,18 @@ func (s *Server) recordDescriptorClose(node *Inode) {
 	if node.closeState.isOpen && node.closeState.changeSequence > node.closeState.sequence && !slices.ContainsFunc(node.Links, func(entry *Link) bool { return isLogEntry(entry, s.config.PublishedPaths.Logs) }) {
 		s.publication.lastClose = s.tree.takeSequence()
 		node.getSharing().closeSequence = s.tree.lastSequence
+	}
+}
+
+// recordSync makes the current contents of an open file a version to publish, as if it had been closed and opened again. A log needs
+// none, and a reader would take the journal of SQLite's open transaction for that of a crashed one.
+func (s *Server) recordSync(node *Inode) {
+	isExempt := func(entry *Link) bool {
+		return isLogEntry(entry, s.config.PublishedPaths.Logs) || strings.HasSuffix(entry.Name, "-journal") || strings.HasSuffix(entry.Name, "-wal")
+	}
+	if state := &node.closeState; state.isOpen && state.changeSequence > state.sequence && node.size > 0 && !slices.ContainsFunc(node.Links, isExempt) {
+		s.recordCompletion(node, 0)
+		state.isOpen = true
 	}
 }
 

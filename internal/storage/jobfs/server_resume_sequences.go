@@ -26,7 +26,7 @@ type EarlierPublication struct {
 
 // readLaterOutput returns nil unless the job has been resumed from before its output.
 func (s *Server) readLaterOutput(ctx context.Context) (later *Tree, err error) {
-	if s.config.ReadLaterOutput == nil || !s.tree.HasLiveBase && !s.publication.isTracking {
+	if s.config.ReadLaterOutput == nil {
 		return nil, nil
 	}
 	err = s.config.ReadLaterOutput(func(image sparse.Reader) (err error) {
@@ -34,7 +34,7 @@ func (s *Server) readLaterOutput(ctx context.Context) (later *Tree, err error) {
 		return err
 	})
 	if err != nil && !s.tree.HasLiveBase && ctx.Err() == nil {
-		s.config.Logger.Warn("the job publishes all its files again, because its earlier output is unreadable", "error", err)
+		s.config.Logger.Warn("the job's earlier output is unreadable, so any file that the job publishes is written again", "error", err)
 		s.tree.publishedSequence, s.config.EarlierPublication = 0, EarlierPublication{}
 		return nil, nil
 	}

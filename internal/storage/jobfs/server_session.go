@@ -266,6 +266,11 @@ func (s *Server) dispatchInodeCall(c *call) error {
 		s.releaseHandle(c, operation.Release)
 	case *jobfspb.Request_CloseDescriptor:
 		s.recordDescriptorClose(c.node)
+	case *jobfspb.Request_SyncFile:
+		if err := prepareRead(c, c.node); err != nil {
+			return err
+		}
+		s.recordSync(c.node)
 	case *jobfspb.Request_Read:
 		go s.serveRead(c, operation.Read)
 		return errDeferred

@@ -107,7 +107,10 @@ type Tree struct {
 	// baseHardLinks is indexed by jobfspb.LiveState.HardLinkKey.
 	baseHardLinks map[uint64]*Inode
 	// nestedBases has the inodes that had a base when the server started, and whose directory had none.
-	nestedBases []*Inode
+	nestedBases   []*Inode
+	formerOutputs formerOutputs
+	// putReceipts is jobfspb.Tree.PutReceipts. Snapshots share its elements.
+	putReceipts []uint64
 	// lostDirectories is not saved.
 	lostDirectories lostDirectories
 }

@@ -247,6 +247,9 @@ func (t *Tree) importFile(node *Inode) {
 // beginEntryChange precedes the creation, removal or replacement of name in directory.
 func (t *Tree) beginEntryChange(directory *Inode, name string) {
 	entry := directory.Children.ByName[name]
+	if entry != nil {
+		t.recordFormerOutputs(entry)
+	}
 	if directory.Base == nil && (entry == nil || !entry.isBase) {
 		return
 	}

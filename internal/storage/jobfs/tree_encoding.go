@@ -20,12 +20,11 @@ func (t *Tree) Encode() *jobfspb.Tree {
 	saved.LastSequence, saved.AllPathsSequence, saved.UndoneChanges = t.lastSequence, t.allPathsSequence, t.undoneChanges
 	saved.InputMountPoint, saved.DirectoryMoves = t.inputMountPoint, t.directoryMoves
 	saved.LockedReads, saved.PublishedSequence = t.encodeLockedReads(), t.publishedSequence
+	saved.FormerOutputs, saved.PutReceipts = t.ListFormerOutputs(), slices.Clip(t.putReceipts)
 	for _, node := range t.Inodes {
 		// Opening or closing an unlinked inode, or a file of a live base, changes its record without resetting it.
 		if node.record == nil || node.isUnlinked() || node.Base.isOpen() {
-			if t.HasLiveBase {
-				node.extendSavedTimes()
-			}
+			node.extendSavedTimes()
 			node.record = node.encode()
 		}
 		saved.Inodes = append(saved.Inodes, node.record)
@@ -62,6 +61,7 @@ func decodeTree(saved *jobfspb.Tree) (*Tree, error) {
 	t := &Tree{Inodes: make(map[uint64]*Inode, len(saved.Inodes)), lastInode: saved.LastInode, lastSequence: saved.LastSequence, allPathsSequence: saved.AllPathsSequence}
 	t.hasBaseLocks, t.publishedSequence = saved.HasBaseLocks, saved.PublishedSequence
 	t.inputMountPoint, t.directoryMoves = saved.InputMountPoint, saved.DirectoryMoves
+	t.formerOutputs, t.putReceipts = formerOutputs{slices.Clip(saved.FormerOutputs), min(len(saved.FormerOutputs), maxFormerOutputCount)}, slices.Clip(saved.PutReceipts)
 	t.setUndoneChanges(saved.UndoneChanges)
 	for _, version := range saved.LockedReads {
 		t.addLockedRead(version)

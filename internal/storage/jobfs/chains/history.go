@@ -30,6 +30,8 @@ type chainHistory struct {
 	paths      map[string]*pathChange
 	// writtenPathCount counts the paths to which mergeHistory has given an entry.
 	writtenPathCount int
+	// formerOutputs are those of the jobs.
+	formerOutputs []*jobfspb.FormerOutput
 }
 
 // pathContents is the result of a write or a removal.
@@ -157,6 +159,7 @@ func (h *chainHistory) mergeHistory(next *chainHistory) error {
 		}
 	}
 	maps.Copy(h.isAncestor, next.isAncestor)
+	h.formerOutputs = jobfs.CompactFormerOutputs(append(h.formerOutputs, next.formerOutputs...))
 	return nil
 }
 

@@ -32,6 +32,8 @@ type Overlay struct {
 	WorkingDirectory, OutputDirectory string
 	// IsWritten means that the job's output is at its true paths. The new job then finds it in its live bases, with any later change.
 	IsWritten bool
+	// PrecedesUpload means that the job had also ended before the new one's submission. A file like one of its former outputs is then the user's.
+	PrecedesUpload bool
 }
 
 // OverlayOptions configures OverlayInput.
@@ -271,6 +273,9 @@ func newOverlayWriter(input *mergedInput, history *chainHistory, image sparse.Wr
 	w.tree, w.nodes, err = jobfs.BuildInputTree(w.manifest.Entries, w.manifest.ImportTime)
 	if err == nil {
 		hideInheritedVersions(w.tree, history)
+		for _, output := range history.formerOutputs {
+			w.tree.AddFormerOutput(output)
+		}
 	}
 	return w, err
 }

@@ -28,32 +28,54 @@ type succession struct {
 }
 
 // buildOverlayHistory returns the changes of a predecessor and its ancestors at the successor's paths. Those of the
-// predecessor's working directory appear in the successor's. They also appear in any other root that has a part of
+// predecessor's working directory appear in the successor's. They also appear in any root that has a part of
 // the predecessor's output directory, which was uploaded before they were written there.
 func buildOverlayHistory(predecessor, upload *layer, overlay Overlay, options OverlayOptions) *chainHistory {
 	author := predecessor.computeAuthor(overlay.Subdirectory)
 	s := succession{predecessor: predecessor, upload: upload, overlay: overlay, workingDirectory: options.WorkingDirectory, destination: ".", author: author}
 	history := s.buildHistory()
-	roots := slices.DeleteFunc(slices.Clone(options.Roots), func(root transfer.Root) bool {
+	roots := slices.Clone(options.Roots)
+	if overlay.OutputDirectory != path.Join(options.WorkingDirectory, overlay.Subdirectory) {
+		roots = append(roots, transfer.Root{Path: options.WorkingDirectory})
+	}
+	roots = slices.DeleteFunc(roots, func(root transfer.Root) bool {
 		return !pathname.IsWithin(root.Path, overlay.OutputDirectory) && !pathname.IsWithin(overlay.OutputDirectory, root.Path)
 	})
-	if len(roots) == 0 {
+	if len(roots) == 0 || overlay.OutputDirectory == "" {
 		return history
 	}
 	// The copies are no hard links of the files in the working directory.
 	copied := *predecessor
 	copied.sources = map[uint64]*fileSource{}
 	s.predecessor, s.destination, s.overlay.Subdirectory = &copied, path.Join(dirformat.RootsDirectory, overlay.OutputDirectory), ""
-	for name, change := range s.buildHistory().paths {
+	written := s.buildHistory()
+	history.formerOutputs = append(history.formerOutputs, written.formerOutputs...)
+	for name, change := range written.paths {
 		truePath := dirformat.GetTruePath(options.WorkingDirectory, name)
 		isInRoot := slices.ContainsFunc(roots, func(root transfer.Root) bool { return pathname.IsWithin(truePath, root.Path) })
 		// The ancestors' changes are not part of an output that goes to another directory.
 		isWritten := overlay.OutputDirectory == overlay.WorkingDirectory || change.contentsAuthor == author
-		if existing := history.paths[name]; isInRoot && isWritten && !pathname.IsWithin(truePath, options.WorkingDirectory) && (existing == nil || change.contentsAuthor == author) {
+		existing := history.paths[name]
+		hasPrecedence := existing == nil || change.contentsAuthor == author && (existing.contentsAuthor != author || dirformat.IsOutside(name))
+		if isInRoot && isWritten && hasPrecedence && (dirformat.IsOutside(name) || overlay.OutputDirectory != options.WorkingDirectory) {
 			history.paths[name] = change
 		}
 	}
+	s.addOutputAncestors(history)
 	return history
+}
+
+// addOutputAncestors adds the directories between the successor's working directory and an output directory in it, which the transfer creates if the upload lacks them.
+func (s succession) addOutputAncestors(history *chainHistory) {
+	top := s.relocatePath(".", "")
+	if dirformat.IsOutside(top) || history.paths[top] == nil || history.paths[top].entry == nil {
+		return
+	}
+	for name := path.Dir(top); s.upload.inputs[name] == nil && history.paths[name] == nil; name = path.Dir(name) {
+		entry := proto.CloneOf(history.paths[top].entry)
+		entry.Path = []byte(name)
+		history.beginChange(name, nil).pathContents = pathContents{contentsAuthor: s.author, entry: entry}
+	}
 }
 
 // isSeparate reports whether the predecessor's own change of jobPath appears below a subdirectory, and leaves what it inherited there.
@@ -68,7 +90,7 @@ func (s succession) relocatePath(jobPath, subdirectory string) string {
 	case dirformat.IsOutside(jobPath):
 		return dirformat.GetJobPath(s.workingDirectory, dirformat.GetTruePath("", jobPath))
 	case subdirectory != "" || s.destination != ".":
-		return path.Join(s.destination, subdirectory, jobPath)
+		return dirformat.GetJobPath(s.workingDirectory, dirformat.GetTruePath(s.workingDirectory, path.Join(s.destination, subdirectory, jobPath)))
 	}
 	return s.resolveCopiedLinks(jobPath)
 }
@@ -125,7 +147,9 @@ func (s succession) buildHistory() *chainHistory {
 	if len(l.manifest.Ancestors) == 0 {
 		l.upgradeManifest()
 	}
-	changes := &jobfs.FindChanges(l.tree, l.manifest, jobfs.ChangeOptions{RestoredInputs: l.listImportedPaths(), IsOmitted: s.isFollowerOfLink}).Changes
+	history := newChainHistory()
+	stale := s.findStaleUploads(history)
+	changes := &jobfs.FindChanges(l.tree, l.manifest, jobfs.ChangeOptions{RestoredInputs: append(l.listImportedPaths(), stale.restoredPaths...), IsOmitted: s.isFollowerOfLink}).Changes
 	ownModes, inheritedModes := transfer.IndexModes(changes.Entries), map[string]uint32{}
 	for _, input := range l.manifest.Entries {
 		if input.IsInherited {
@@ -136,7 +160,6 @@ func (s succession) buildHistory() *chainHistory {
 		maps.Copy(ownModes, inheritedModes)
 		inheritedModes = ownModes
 	}
-	history := newChainHistory()
 	for _, author := range l.manifest.Ancestors {
 		history.isAncestor[author] = true
 	}
@@ -145,6 +168,7 @@ func (s succession) buildHistory() *chainHistory {
 	}
 	s.markLinkedInputs()
 	s.addOwnChanges(history, changes, ownModes)
+	s.removeStaleUploads(history, stale)
 	if l.tree.HasLiveBase {
 		s.addOwnWhiteouts(history, l.tree.Inodes[dirformat.RootInode], ".")
 	}

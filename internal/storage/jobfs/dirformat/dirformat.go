@@ -56,6 +56,3 @@ func EncodeTime(instant time.Time) *int64 {
 	const limit = math.MaxInt64/int64(time.Second) - 1
 	return new(max(-limit, min(limit, instant.Unix()))*int64(time.Second) + int64(instant.Nanosecond()))
 }
-
-// PartialPutPrefix begins the name of an unfinished file of `gang put`, in the root directory. Such a file is not output.
-const PartialPutPrefix = ".gang-partial-put-"

@@ -292,10 +292,8 @@ func (m *Mount) handleRequest(request fusedev.Request, message []byte) {
 		m.writeFile(request, message)
 	case fusedev.OpFallocate:
 		m.allocateFile(request, message)
-	case fusedev.OpFsync, fusedev.OpFsyncdir:
-		// Other ranks already see completed writes, and only a checkpoint makes them durable. After
-		// ENOSYS the kernel still writes mappings back, and reports success without a request.
-		request.ReplyStatus(unix.ENOSYS)
+	case fusedev.OpFsync:
+		m.syncFile(request)
 	case fusedev.OpFlush:
 		m.flushFile(request, message)
 	case fusedev.OpGetlk:

@@ -122,6 +122,25 @@ func (m *Mount) reportDescriptorClose(request fusedev.Request, input fuse.FlushI
 	m.connection.send(remote, nil, func(*jobfspb.Response, []byte) { go m.releaseProcessLocks(request, input) })
 }
 
+// syncFile gives the file a position in the order of publication. Other ranks already see completed writes, and only a checkpoint makes them durable.
+func (m *Mount) syncFile(request fusedev.Request) {
+	m.mu.Lock()
+	file := m.openFiles[request.NodeId]
+	// Each cut calls msync for the shared mappings.
+	isIgnored := file == nil || file.isMapped || file.registered != nil || request.IsFromWriteBack()
+	m.mu.Unlock()
+	switch {
+	case !m.tracksCloses:
+		request.ReplyStatus(unix.ENOSYS) // The kernel then still writes mappings back, and reports success without a request.
+	case isIgnored:
+		request.ReplyStatus(0)
+	default:
+		remote := m.newRequest(request)
+		remote.Operation = &jobfspb.Request_SyncFile{SyncFile: true}
+		m.forwardRequest(request, remote, nil)
+	}
+}
+
 // releaseProcessLocks ends the fcntl locks of the process that closes a file, and answers request.
 func (m *Mount) releaseProcessLocks(request fusedev.Request, input fuse.FlushIn) {
 	m.mu.Lock()

@@ -43,7 +43,9 @@ func HasContents(entry *jobfspb.Entry) bool {
 
 // Listing is the part of a stream that precedes the file contents.
 type Listing struct {
-	InputID string
+	// ChecksRelease makes the clients of the first three releases reject the stream.
+	ChecksRelease bool
+	InputID       string
 	// Stdin describes the standard input that an input stream carries, or is nil.
 	Stdin *jobfspb.Entry
 	// A directory precedes its contents in Entries, and follows them in Removals.
@@ -122,6 +124,9 @@ func (l *Listing) encode() []*jobfspb.Record {
 		header.StdinSize = &l.Stdin.Size
 	}
 	records := []*jobfspb.Record{{Kind: &jobfspb.Record_Header_{Header: header}}}
+	if l.ChecksRelease {
+		records = append(records, newReleaseCheck())
+	}
 	for _, entry := range l.Entries {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Entry{Entry: entry}})
 	}
@@ -226,7 +231,9 @@ func (l *Listing) addRecord(record *jobfspb.Record) error {
 		l.Warnings = append(l.Warnings, kind.Warning)
 		return nil
 	case *jobfspb.Record_Superseded:
-		l.Superseded = append(l.Superseded, kind.Superseded)
+		if len(kind.Superseded.GetPath()) > 0 { // Otherwise it is the result of newReleaseCheck.
+			l.Superseded = append(l.Superseded, kind.Superseded)
+		}
 		return nil
 	case *jobfspb.Record_DirectoryMove:
 		move := kind.DirectoryMove
