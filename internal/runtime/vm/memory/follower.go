@@ -45,6 +45,10 @@ type follower struct {
 	// backlog holds the swept chunks that are not sent. The newest is last, and will stay unchanged longest.
 	backlog []pageSet
 	sent    pageSet
+	// sweptChunks holds the chunks of backlog and sent, in the order of their writes.
+	sweptChunks []pageSet
+	// revisited holds the sent chunks that the next sweep has rewritten, until a refresher takes them.
+	revisited pageSet
 	// polls holds the latest poll, and the earlier ones that made progress.
 	polls []followProgress
 	// isRewriting says that the latest poll has found sent chunks written again.
@@ -80,9 +84,13 @@ func (f *follower) waitForBatch(ctx context.Context, maxBytes uint64) (batch pag
 				return batch
 			}
 		}
-		time.Sleep(min(f.cadence.computeStepWindow()/pollsPerStepWindow, feedInterval))
+		time.Sleep(f.computePollInterval())
 	}
 	return nil
+}
+
+func (f *follower) computePollInterval() time.Duration {
+	return min(f.cadence.computeStepWindow()/pollsPerStepWindow, feedInterval)
 }
 
 func (f *follower) poll(now time.Time) {
@@ -97,15 +105,17 @@ func (f *follower) poll(now time.Time) {
 	}
 	window, rewritten := f.cadence.computeStepWindow(), f.releaseRewrittenChunks()
 	f.isRewriting = len(rewritten) > 0
+	f.forgetChunks(rewritten)
 	for _, earlier := range f.listRecentPolls(now) {
 		rewritten = rewritten.subtract(earlier.sent)
 	}
+	f.revisited = f.revisited.union(rewritten)
 	progress := followProgress{time: now, rewrittenBytes: rewritten.countBytes()}
 	// A step can end within a chunk, and the next completes it.
 	f.unswept = slices.DeleteFunc(f.unswept, func(c watchedChunk) bool {
 		isSwept := c.hasChanged[0] && c.hasChanged[1] || !c.changeTime.IsZero() && now.Sub(c.changeTime) >= window
 		if isSwept {
-			f.backlog = append(f.backlog, c.pages)
+			f.backlog, f.sweptChunks = append(f.backlog, c.pages), append(f.sweptChunks, c.pages)
 			progress.sweptBytes += c.pages.countBytes()
 		}
 		return isSwept
@@ -113,10 +123,23 @@ func (f *follower) poll(now time.Time) {
 	f.polls, f.unsweptBytes = append(f.polls, progress), f.unsweptBytes-progress.sweptBytes
 }
 
+func (f *follower) forgetChunks(pages pageSet) {
+	if len(pages) > 0 {
+		f.sweptChunks = slices.DeleteFunc(f.sweptChunks, func(chunk pageSet) bool { return pages.overlaps(chunk.getBounds()) })
+	}
+}
+
 // listRecentPolls returns those of the last step window, whose length changes.
 func (f *follower) listRecentPolls(now time.Time) []followProgress {
 	window := f.cadence.computeStepWindow()
 	return f.polls[sort.Search(len(f.polls), func(index int) bool { return now.Sub(f.polls[index].time) < window }):]
+}
+
+func (f *follower) sumRecentProgress(now time.Time) (total followProgress) {
+	for _, progress := range f.listRecentPolls(now) {
+		total.sweptBytes, total.rewrittenBytes = total.sweptBytes+progress.sweptBytes, total.rewrittenBytes+progress.rewrittenBytes
+	}
+	return total
 }
 
 // releaseRewrittenChunks unprotects the sent chunks that the process has reached again, and returns them.
@@ -138,9 +161,7 @@ func (f *follower) releaseRewrittenChunks() (rewritten pageSet) {
 		chunks.add(sparse.Extent{Offset: pages[0].Offset / chunkSize * chunkSize, Length: chunkSize})
 	}
 	rewritten = f.sent.intersect(chunks)
-	for _, extent := range rewritten {
-		_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
-	}
+	t.unprotectLocked(rewritten)
 	f.sent = f.sent.subtract(rewritten)
 	return rewritten
 }
@@ -151,11 +172,7 @@ func (f *follower) isSweepComplete() bool {
 
 // isFinished follows a poll at now.
 func (f *follower) isFinished(now time.Time) bool {
-	var total followProgress
-	for _, progress := range f.listRecentPolls(now) {
-		total.sweptBytes, total.rewrittenBytes = total.sweptBytes+progress.sweptBytes, total.rewrittenBytes+progress.rewrittenBytes
-	}
-	deadline := f.deadline
+	total, deadline := f.sumRecentProgress(now), f.deadline
 	if deadline.IsZero() {
 		deadline = f.cadence.startTime.Add(max(minFollowTimeout, maxFollowWindowCount*f.cadence.computeStepWindow()))
 	}
@@ -171,9 +188,11 @@ func (f *follower) takeBatch(ctx context.Context, maxBytes uint64) (batch pageSe
 	if len(batch) == 0 {
 		return nil, nil
 	}
-	if batch, err = f.tracker.protectForDelivery(f.series, f.feed, batch); err != nil {
+	swept := batch
+	if batch, err = f.tracker.protectForDelivery(f.series, f.feed, swept); err != nil {
 		return nil, err
 	}
+	f.forgetChunks(swept.subtract(batch))
 	if f.sent = f.sent.union(batch); len(f.polls) > 0 {
 		latest := &f.polls[len(f.polls)-1]
 		latest.sent = latest.sent.union(batch)
@@ -201,6 +220,7 @@ func (t *Tracker) protectForDelivery(series Series, source *feed, pages pageSet)
 	defer space.close()
 	pages = pages.intersect(t.registered)
 	t.markChangedLocked(pages)
+	t.prestaged.releaseOverlappingBlocks(pages) // Their copies are outdated, and would count as delivered again.
 	if _, err := space.protectWrittenPages(pages); err != nil {
 		return nil, err
 	}

@@ -11,25 +11,34 @@ import (
 // memory, and that have stayed protected since. See journal/short-pauses.md.
 
 // Prestage copies the feed of a snapshot with Options.Prestages into its pool, until the pool is full. It returns when the
-// process should be frozen, or at deadline. The caller then discards the snapshot, and calls Capture or DropPrestaged.
+// process should be frozen, or at deadline. The caller then discards the snapshot, and calls Capture or DropPrestaged. Until
+// then, and at most until deadline, a refresher keeps the copies current.
 func (s *Snapshot) Prestage(ctx context.Context, deadline time.Time) error {
 	if s.feed == nil {
 		return nil
 	}
 	s.followWritesUntil(deadline)
-	for index := uint32(0); ; index++ {
+	for index := uint32(0); time.Now().Before(deadline); index++ {
 		listed, err := s.ListFeedBatch(ctx, index)
-		if err != nil || len(listed) == 0 {
+		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
-		parts := pageSet(listed).splitIntoBatches(blockSize)
-		err = runInParallel(ctx, countCopyWorkers(), len(parts), func(_ context.Context, index int) error { return s.prestageBatch(parts[index]) })
-		if errors.Is(err, ErrPoolExhausted) {
-			return nil
-		} else if err != nil || !time.Now().Before(deadline) {
+		if len(listed) == 0 {
+			s.startRefresher(context.WithoutCancel(ctx), deadline)
+			break
+		}
+		if err := s.prestagePages(ctx, listed); errors.Is(err, ErrPoolExhausted) {
+			break
+		} else if err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (s *Snapshot) prestagePages(ctx context.Context, pages pageSet) error {
+	parts := pages.splitIntoBatches(blockSize)
+	return runInParallel(ctx, countCopyWorkers(), len(parts), func(_ context.Context, index int) error { return s.prestageBatch(parts[index]) })
 }
 
 func (s *Snapshot) prestageBatch(pages pageSet) error {
@@ -69,6 +78,7 @@ func (t *Tracker) takePrestagedLocked(copied pageSet) (taken []batch, rest pageS
 
 // DropPrestaged frees what Prestage has copied and no capture has used.
 func (t *Tracker) DropPrestaged() {
+	t.stopRefresher()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.dropPrestagedLocked()
@@ -78,10 +88,8 @@ func (t *Tracker) DropPrestaged() {
 func (t *Tracker) dropPrestagedLocked() {
 	t.prestaged.releaseBlocks()
 	b := &t.bases[CheckpointSeries]
-	if len(b.delivered) > 0 && t.userfaultfd != nil {
-		for _, extent := range t.policy.listChunks(func(c chunk) bool { return c.mode != chunkIsTracked }).intersect(t.registered) {
-			_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
-		}
+	if len(b.delivered) > 0 {
+		t.unprotectLocked(t.policy.listChunks(func(c chunk) bool { return c.mode != chunkIsTracked }))
 	}
 	b.delivered, b.pending = nil, nil
 }

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -53,6 +54,43 @@ func TestImageEqualsMemoryAfterRandomPrestaging(t *testing.T) {
 			f.checkpoint()
 			if capacity, free := f.pool.CountBytes(); free != capacity {
 				t.Errorf("%d bytes of the pool are free, expected %d", free, capacity)
+			}
+		})
+	}
+}
+
+func TestImageEqualsMemoryAfterRandomRefreshes(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			f, random := newFixture(t, withTracking, 2*mutatedBytes), rand.New(rand.NewPCG(seed, 3))
+			m := &mutator{f.child, random}
+			f.mapAnonymous(arenaStart, mutatedBytes)
+			f.fill(arenaStart, mutatedBytes, 1)
+			for range roundCount / 8 {
+				f.tracker.policy.chunks = map[uint64]chunk{}
+				for address := uint64(arenaStart); address < arenaStart+mutatedBytes; address += chunkSize {
+					f.tracker.policy.chunks[address] = chunk{mode: chunkIsSampled, rewriteTime: time.Now().Add(time.Hour)}
+				}
+				options := Options{Live: true, OmitsPages: true, IsPresave: true, Prestages: true, Pool: f.pool, Freeze: f.visitMappings}
+				scanned, err := f.tracker.Capture(t.Context(), f.listMappings(), options)
+				check(t, err)
+				scanned.FollowWrites()
+				scanned.Discard()
+				r, now := &refresher{snapshot: scanned, follower: scanned.feed.follower}, time.Now()
+				for range 30 {
+					if now = now.Add(time.Duration(1+random.IntN(3)) * feedInterval); random.IntN(8) == 0 {
+						m.mutate()
+					}
+					address := arenaStart + random.Uint64N(mutatedBytes/chunkSize)*chunkSize
+					for _, extent := range listWritableExtents(f.listMappings()).intersect(pageSet{{Offset: address, Length: chunkSize}}) {
+						f.fill(extent.Offset, extent.Length, random.Uint64())
+					}
+					if err := r.refresh(t.Context(), now); err != nil && !errors.Is(err, ErrPoolExhausted) {
+						t.Fatal(err)
+					}
+				}
+				f.checkpoint()
 			}
 		})
 	}

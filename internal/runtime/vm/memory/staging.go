@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -68,6 +69,17 @@ func (s *stagedPages) writeStagedPages(ctx context.Context, writer sparse.Writer
 			return s.writeBatch(ctx, writer, batch.pages, batch.data)
 		}
 		return nil
+	})
+}
+
+// releaseOverlappingBlocks removes the batches that have any of pages.
+func (s *stagedPages) releaseOverlappingBlocks(pages pageSet) {
+	s.batches = slices.DeleteFunc(s.batches, func(b batch) bool {
+		isOverlapping := slices.ContainsFunc(b.pages, pages.overlaps)
+		if isOverlapping {
+			s.pool.releaseBlock(b.data)
+		}
+		return isOverlapping
 	})
 }
 

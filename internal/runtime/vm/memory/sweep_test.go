@@ -21,7 +21,7 @@ type sweepModel struct {
 const sweepModelChunkCount = 12
 
 func (m *sweepModel) start(t *testing.T) {
-	m.fixture, m.now = newFixture(t, withTracking, 0), time.Now()
+	m.fixture, m.now = newFixture(t, withTracking, 3*sweepModelChunkCount*blockSize), time.Now()
 	m.nextStepTime = m.now.Add(m.stepTime)
 	m.mapAnonymous(arenaStart, sweepModelChunkCount*chunkSize)
 	m.fill(arenaStart, sweepModelChunkCount*chunkSize, 1)
@@ -105,6 +105,31 @@ func TestFollowerLastsForOneSweepAtAnyStepTime(t *testing.T) {
 			t.Errorf("the blackout after %d steps read %d bytes, expected at most %d", m.stepCount, blackoutBytes, maxBytes)
 		}
 	})
+}
+
+func TestRefresherKeepsPrestagedPagesCurrentForFurtherSweeps(t *testing.T) {
+	m := &sweepModel{sweptCount: sweepModelChunkCount, stepTime: 750 * time.Millisecond, isTimed: true}
+	m.start(t)
+	m.checkpoint()
+	m.fill(arenaStart, sweepModelChunkCount*chunkSize, 2)
+	options := m.buildOptions()
+	options.IsPresave, options.Prestages, options.Pool = true, true, m.pool
+	scanned, err := m.tracker.Capture(t.Context(), m.listMappings(), options)
+	check(t, err)
+	scanned.FollowWrites()
+	scanned.Discard()
+	r, faultingStepCount := &refresher{snapshot: scanned, follower: scanned.feed.follower}, 0
+	for m.stepCount < sweepModelChunkCount*5/2 {
+		check(t, r.refresh(t.Context(), m.now))
+		if m.advanceTime(m.stepTime / 10); r.follower.isRewriting {
+			faultingStepCount++
+		}
+	}
+	snapshot, image := m.capture(Options{})
+	m.verify(snapshot, image)
+	if minBytes := uint64(sweepModelChunkCount-4) * chunkSize; snapshot.GetPrestagedBytes() < minBytes || faultingStepCount != 1 {
+		t.Errorf("%d bytes were prestaged and %d steps wrote to protected chunks, expected at least %d and 1", snapshot.GetPrestagedBytes(), faultingStepCount, minBytes)
+	}
 }
 
 func TestScanWithinASweepTakesNoChangingChunkForStable(t *testing.T) {

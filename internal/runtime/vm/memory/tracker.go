@@ -111,6 +111,9 @@ type Tracker struct {
 	registered  pageSet // Registered with userfaultfd, unless the process has replaced the mapping since.
 	bases       [seriesCount]base
 	prestaged   stagedPages // See prestaging.go.
+	// These two are nil before the first refresher (refresher.go).
+	cancelRefresher context.CancelFunc
+	refresherEnded  <-chan struct{}
 	// isMigrating is set from a capture of MigrationSeries until EndMigration.
 	isMigrating bool
 	// reductionCount increases whenever the clean pages of a base or snapshot may shrink or be replaced.
@@ -148,6 +151,9 @@ func (t *Tracker) Close() {
 }
 
 func (t *Tracker) endTrackingLocked() {
+	if t.cancelRefresher != nil {
+		t.cancelRefresher()
+	}
 	t.dropPrestagedLocked()
 	if t.userfaultfd != nil {
 		t.userfaultfd.close()
@@ -182,6 +188,9 @@ func (t *Tracker) SetBase(anonymous []Mapping, stable, omitted []sparse.Extent) 
 // sorted, disjoint and page-aligned. The previous snapshot of the series must be accepted or discarded. The caller
 // discards the snapshot of a frozen process that has a Linux AIO context.
 func (t *Tracker) Capture(ctx context.Context, mappings []Mapping, options Options) (*Snapshot, error) {
+	if options.Series == CheckpointSeries {
+		t.stopRefresher()
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	snapshot, err := t.captureLocked(ctx, mappings, options)
@@ -350,13 +359,17 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 	return pages, err
 }
 
+func (t *Tracker) unprotectLocked(pages pageSet) {
+	for _, extent := range pages.intersect(t.registered) {
+		_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
+	}
+}
+
 // renewProtectionLocked returns the pages that it protected, and decision.renewed.
 func (t *Tracker) renewProtectionLocked(space *addressSpace, pages pageStates, kind captureKind) (written, renewed pageSet, err error) {
 	pages.populated = pages.populated.intersect(t.registered)
 	decision := t.policy.decide(pages, space, kind)
-	for _, extent := range decision.unprotect.intersect(t.registered) {
-		_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
-	}
+	t.unprotectLocked(decision.unprotect)
 	written, err = space.protectWrittenPages(decision.protect.intersect(t.registered))
 	if err != nil {
 		t.markAllChangedLocked() // It is unknown which pages were protected.
