@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,8 +20,10 @@ import (
 const (
 	// maxTaskAttemptCount is the number of aborted cuts after which a requested checkpoint fails.
 	maxTaskAttemptCount = 8
-	// maxPresaveStepCount bounds the delay of a cut by ranks that keep moving.
+	// maxPresaveStepCount bounds the delay of a cut by ranks that keep moving or growing.
 	maxPresaveStepCount = 3
+	// minPresaveGrowthBytes is the growth of a rank during a presave from which its host checks its staging memory again.
+	minPresaveGrowthBytes = 256 << 20
 )
 
 // cutPhase is what a cut, or its save, waits for. The phases are in their order.
@@ -92,14 +95,16 @@ type cut struct {
 type presave struct {
 	startTime   time.Time
 	storedBytes uint64
-	// rankHosts is the placement at the latest of stepCount Presave steps.
+	// rankHosts is the placement, and peakBytes memoryGrowth.peakBytes, at the latest of stepCount Presave steps.
 	rankHosts []string
+	peakBytes map[uint32]uint64
 	stepCount int
 	// replicas is that of the latest Presave step, or nil.
 	replicas *replicaTable
 }
 
-// listPresavingHosts returns the hosts that lack staging memory and have a rank that no Presave step has found there.
+// listPresavingHosts returns the hosts that lack staging memory and have a rank that no Presave step has found there,
+// or that has grown much since.
 func (t *cut) listPresavingHosts(c *Coordinator) (hosts []string) {
 	// The pages that a cut replaces in its presave take space that a full disk does not have.
 	if t.prestagingPlan != nil || c.schedule.wasDiskFull || t.presave != nil && t.presave.stepCount >= maxPresaveStepCount {
@@ -111,11 +116,16 @@ func (t *cut) listPresavingHosts(c *Coordinator) (hosts []string) {
 			isPending[placement.Host] = true
 		}
 	}
+	for rank, byteCount := range c.schedule.growth.peakBytes {
+		if vm := int(c.job.Spec.FindVM(rank)); t.presave != nil && vm < len(c.job.Ranks) && byteCount >= t.presave.peakBytes[rank]+minPresaveGrowthBytes {
+			isPending[c.job.Ranks[vm].Host] = true
+		}
+	}
 	return slices.DeleteFunc(c.listHosts(), func(host string) bool { return !isPending[host] || !c.hosts[host].mayOverflowStaging })
 }
 
-func (p *presave) recordStep(placements []*gangpb.RankPlacement) {
-	p.rankHosts, p.stepCount = nil, p.stepCount+1
+func (p *presave) recordStep(placements []*gangpb.RankPlacement, peakBytes map[uint32]uint64) {
+	p.rankHosts, p.peakBytes, p.stepCount = nil, maps.Clone(peakBytes), p.stepCount+1
 	for _, placement := range placements {
 		p.rankHosts = append(p.rankHosts, placement.Host)
 	}
@@ -197,7 +207,7 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 		t.phase, t.planTime = cutDeferred, c.now.Add(delay)
 	case len(presavingHosts) > 0 && ranksRunOn:
 		t.phase, t.presave = cutPresaving, cmp.Or(t.presave, &presave{startTime: c.now})
-		t.presave.recordStep(c.job.Ranks)
+		t.presave.recordStep(c.job.Ranks, c.schedule.growth.peakBytes)
 		c.requireHosts(&t.operation, presavingHosts...)
 		step := &workerpb.Presave{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout())}
 		c.runSaveStep(t, presavingHosts, plan, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: step}})

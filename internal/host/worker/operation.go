@@ -33,6 +33,8 @@ type operation struct {
 	changedBytes uint64
 	// hasFinalScan is set while series holds a scan for prestaging that needs no observation and no second scan.
 	hasFinalScan bool
+	// isObserved is set while series holds a first scan that has had its observation.
+	isObserved bool
 	// probeReference names the image that a migration's source serves for Probe.
 	probeReference []byte
 	// rescueStore is set on the source of a rescue.
@@ -107,7 +109,7 @@ func (o *operation) releaseSeries() {
 		series.images.release()
 	}
 	clear(o.series)
-	o.hasFinalScan = false
+	o.hasFinalScan, o.isObserved = false, false
 }
 
 // release frees what the operation holds.

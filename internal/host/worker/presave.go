@@ -49,7 +49,8 @@ func (j *job) scanForPresave(current *operation) error {
 		return err
 	}
 	members := j.listMembers()
-	if len(current.series) == 0 {
+	if !current.isObserved {
+		current.releaseSeries()
 		current.changedBytes = 0
 		for _, m := range members {
 			current.changedBytes += m.CountChangedBytes()
@@ -87,6 +88,7 @@ func (j *job) observeMemory(current *operation) error {
 	case <-current.ctx.Done():
 	}
 	observers.Wait()
+	current.isObserved = true
 	return current.ctx.Err()
 }
 
