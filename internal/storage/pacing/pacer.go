@@ -176,6 +176,9 @@ func (p *Pacer) grantChunksLocked(now time.Time) time.Duration {
 			return min(p.sendTime.Sub(now), pollInterval)
 		default:
 			byteCount := max(int(rate*chunkTime.Seconds()), minChunkBytes)
+			if p.isLateLocked(now, f, rate) {
+				byteCount = min(byteCount, f.path.lateWindow.getBytes()/2)
+			}
 			if f.remainingBytes < byteCount+byteCount/2 {
 				byteCount = f.remainingBytes
 			}
@@ -198,6 +201,7 @@ func (p *Pacer) grantLocked(now time.Time, f *Frame, granted grant) {
 	p.removeLocked(f)
 	f.grantTime, f.grantedBytes = now, granted.byteCount
 	f.path.grantedBytes += granted.byteCount
+	f.path.totalBytes += int64(granted.byteCount)
 	f.grants <- granted
 }
 
@@ -241,8 +245,9 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 			windowBytes = f.path.computeUrgentWindowBytes(now)
 		} else if p.isPreemptedLocked(now) {
 			windowBytes = fullWindowBytes
-		} else if rate > p.getControllerLocked().rate || f.transfer.computeFloorRate(now) > 0 {
-			windowBytes = fullWindowBytes / max(p.probedPathCount, 1)
+		} else if p.isLateLocked(now, f, rate) {
+			windowBytes = min(f.path.lateWindow.getBytes(), fullWindowBytes/max(p.probedPathCount, 1))
+			f.path.lateWindow.addSample(now, f.path.totalBytes-int64(busyBytes[f.path]), busyBytes[f.path] >= windowBytes)
 		}
 		if busyBytes[f.path] < windowBytes {
 			selected = f
@@ -251,6 +256,11 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 		}
 	}
 	return selected
+}
+
+// isLateLocked reports whether a deadline governs f, at the selected rate.
+func (p *Pacer) isLateLocked(now time.Time, f *Frame, rate float64) bool {
+	return rate > p.getControllerLocked().rate || f.transfer.computeFloorRate(now) > 0
 }
 
 // mustYieldLocked reports whether f leaves the link to an urgent transfer or to the messages of ranks.

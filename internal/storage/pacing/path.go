@@ -12,7 +12,7 @@ const (
 	// A path's window is what the rate sends in its base round trip and windowSlack, or at least minWindowBytes.
 	windowSlack    = 4 * time.Millisecond
 	minWindowBytes = 256 << 10
-	// fullWindowBytes is for urgent and late transfers. It fills a link, also across a queue that other
+	// fullWindowBytes is for urgent transfers, and the most for late ones. It fills a link, also across a queue that other
 	// traffic keeps full. More would only overflow the queue, and heartbeats would be lost.
 	fullWindowBytes = 4 << 20
 	// Above that, an urgent transfer may have urgentWindowTime of its recent rate in flight. The window includes the
@@ -45,7 +45,10 @@ type path struct {
 	// sockets holds the time of the latest write to each socket that may have unacknowledged bytes.
 	sockets map[Socket]time.Time
 	// grantedBytes are not yet written.
-	grantedBytes  int
+	grantedBytes int
+	// totalBytes counts all grants.
+	totalBytes    int64
+	lateWindow    lateWindow
 	grantTime     time.Time
 	isProbed      bool
 	preemptionEnd time.Time
