@@ -9,6 +9,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
+	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
 // runStep returns once the sequencer has answered command.
@@ -76,6 +77,7 @@ func (j *job) startActionLocked(action *sequencer.Action) {
 	case action.Step != nil && action.Operation != 0:
 		current = j.findOrCreateOperationLocked(action.Operation)
 		current.ctx = pacing.WithDemand(current.lifetime, j.getDemandLocked(action))
+		current.ctx = store.WithGeneration(current.ctx, store.Generation{Incarnation: j.incarnation, Operation: action.Operation})
 		ctx = current.ctx
 	}
 	j.actions.Go(func() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/internal/storage/pacing"
+	"github.com/gang-cluster/gang/internal/storage/store/storepb"
 )
 
 const (
@@ -28,6 +29,7 @@ type appender struct {
 	start   address
 	group   *taskGroup
 
+	generation    Generation
 	streamAddress string
 	streamContext context.Context
 	stopStream    context.CancelFunc
@@ -121,7 +123,8 @@ func (a *appender) flushLocked(ctx context.Context) error {
 }
 
 func (a *appender) streamBatch(transfer *pacing.Transfer, runs []pageRun, data []byte) {
-	err := peer{a.lineage, a.streamAddress}.putRuns(a.streamContext, transfer, runs, data, &a.start.page, streamTimeout)
+	put := &storepb.Put{StreamStartPage: &a.start.page, StreamGeneration: encodeGeneration(a.generation)}
+	err := peer{a.lineage, a.streamAddress}.putRuns(a.streamContext, transfer, runs, data, put, streamTimeout)
 	if err != nil && a.streamContext.Err() == nil {
 		a.stopStream()
 		a.lineage.store.logger.Warn("stopped streaming an image", "job", a.lineage.job.id, "error", err)

@@ -10,26 +10,38 @@ const (
 	// collectionInterval is the period in which expired leases and failed sweeps are revisited.
 	collectionInterval  = 30 * time.Second
 	streamLeaseDuration = 2 * time.Minute
+	// A stream that has been silent for abandonedStreamTime loses its lease to a write that needs the space.
+	abandonedStreamTime = 2 * streamTimeout
 	diskFullDuration    = time.Minute
 )
 
 // streamLeases protects the blocks that writers on other hosts have streamed, until their images
-// are complete here. It maps the first address of each writer to the time of its latest batch.
-type streamLeases map[address]time.Time
+// are complete here. Its keys are the first addresses of the writers.
+type streamLeases map[address]streamLease
 
-func (s streamLeases) renew(start address, now time.Time) { s[start] = now }
+type streamLease struct {
+	// renewalTime is that of the latest batch.
+	renewalTime time.Time
+	// generation is zero if the writer has none.
+	generation Generation
+}
+
+// endIf reports whether any lease has ended.
+func (s streamLeases) endIf(hasEnded func(streamLease) bool) bool {
+	leaseCount := len(s)
+	maps.DeleteFunc(s, func(_ address, lease streamLease) bool { return hasEnded(lease) })
+	return len(s) < leaseCount
+}
 
 // end removes the leases of the image whose root is at rootAddress, and of its predecessors.
 func (s streamLeases) end(rootAddress address) {
-	maps.DeleteFunc(s, func(start address, _ time.Time) bool {
+	maps.DeleteFunc(s, func(start address, _ streamLease) bool {
 		return start.segmentID == rootAddress.segmentID && start.page <= rootAddress.page
 	})
 }
 
-func (s streamLeases) expire(now time.Time) (hasExpired bool) {
-	leaseCount := len(s)
-	maps.DeleteFunc(s, func(_ address, renewal time.Time) bool { return now.Sub(renewal) > streamLeaseDuration })
-	return len(s) < leaseCount
+func (s streamLeases) expire(now time.Time, duration time.Duration) (hasExpired bool) {
+	return s.endIf(func(lease streamLease) bool { return now.Sub(lease.renewalTime) > duration })
 }
 
 // recordGarbageIfRefused follows the write of a batch from another store.
@@ -99,6 +111,18 @@ func (s *Store) exceedsFreeSpace() bool {
 	return freeBytes < usedBytes
 }
 
+// reclaimSpace returns once the garbage of released images and of abandoned streams is freed. It keeps the provisional images.
+func (s *Store) reclaimSpace() {
+	for _, l := range s.listLineages() {
+		l.mu.Lock()
+		if l.streams.expire(time.Now(), abandonedStreamTime) {
+			l.hasGarbage = true
+		}
+		l.mu.Unlock()
+		l.sweepIfDue(true)
+	}
+}
+
 // recordDiskFull makes every lineage due for a sweep, however little it would free, and likewise
 // every lineage that gets garbage within diskFullDuration. It ends the provisional images.
 func (s *Store) recordDiskFull() {
@@ -120,11 +144,14 @@ func (s *Store) wasDiskFullRecently() bool {
 // this threshold keeps its amortized cost proportional to the bytes written. It does not apply if
 // the garbage could take the space that the next save needs.
 func (l *lineage) collect() {
+	l.sweepIfDue(l.store.wasDiskFullRecently() || l.store.isSpaceScarce.Load())
+}
+
+func (l *lineage) sweepIfDue(needsSpace bool) {
 	l.sweepMu.Lock()
 	defer l.sweepMu.Unlock()
 	liveBytes, hasGarbage := l.takeGarbageEstimate()
 	l.isSweepPending = l.isSweepPending || hasGarbage
-	needsSpace := l.store.wasDiskFullRecently() || l.store.isSpaceScarce.Load()
 	if !l.isSweepPending || !needsSpace && (!hasGarbage || l.measureDiskUse() < liveBytes+liveBytes/2) {
 		return
 	}
@@ -150,7 +177,7 @@ func (l *lineage) collect() {
 func (l *lineage) takeGarbageEstimate() (liveBytes uint64, hasGarbage bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.streams.expire(time.Now()) {
+	if l.streams.expire(time.Now(), streamLeaseDuration) {
 		l.hasGarbage = true
 	}
 	for top := range l.roots {

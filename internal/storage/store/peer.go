@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -68,10 +69,10 @@ func (p peer) readBlocks(ctx context.Context, blocks []block, data []byte, timeo
 	return err
 }
 
-// putRuns takes a connection only once it may send, so a paced transfer uses few. Unless timeout is 0, it
-// fails if the peer is silent for that long.
-func (p peer) putRuns(ctx context.Context, transfer *pacing.Transfer, runs []pageRun, data []byte, streamStartPage *uint64, timeout time.Duration) error {
-	put := &storepb.Put{Checksum: xxh3.Hash(data), StreamStartPage: streamStartPage}
+// putRuns completes and sends put. It takes a connection only once it may send, so a paced transfer uses few.
+// Unless timeout is 0, it fails if the peer is silent for that long.
+func (p peer) putRuns(ctx context.Context, transfer *pacing.Transfer, runs []pageRun, data []byte, put *storepb.Put, timeout time.Duration) error {
+	put.Checksum = xxh3.Hash(data)
 	for _, run := range runs {
 		put.Runs = append(put.Runs, &storepb.PageRun{SegmentId: run.segmentID, FirstPage: run.page, PageCount: run.pageCount})
 	}
@@ -100,8 +101,25 @@ func (p peer) putRuns(ctx context.Context, transfer *pacing.Transfer, runs []pag
 	_, err = p.call(ctx, func(c *connection) error { return c.sendPaced(ctx, request, payload, frame) }, nil, timeout)
 	if err == nil {
 		p.lineage.recordTransfer(uint64(len(data)))
+		if counter := getSentCounter(ctx); counter != nil {
+			counter.Add(uint64(len(data)))
+		}
 	}
 	return err
+}
+
+type sentCounterKey struct{}
+
+// WithSentCounter returns a context for Image.Replicate or WriterOptions.StreamContext, which then add the bytes
+// that the other store has acknowledged to counter.
+func WithSentCounter(ctx context.Context, counter *atomic.Uint64) context.Context {
+	return context.WithValue(ctx, sentCounterKey{}, counter)
+}
+
+// getSentCounter returns nil if ctx has none.
+func getSentCounter(ctx context.Context) *atomic.Uint64 {
+	counter, _ := ctx.Value(sentCounterKey{}).(*atomic.Uint64)
+	return counter
 }
 
 // watchAnswers returns a context that ends when the peer has been silent for timeout on all connections. On a

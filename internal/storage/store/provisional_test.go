@@ -87,3 +87,22 @@ func TestFullReplicaFreesWhatItHasReceived(t *testing.T) {
 	checkError(t, err, ErrDiskFull)
 	replica.checkImageCount(t, 0)
 }
+
+func TestWriteReclaimsAnAbandonedStreamBeforeItFindsTheDiskFull(t *testing.T) {
+	primary, replica := startHost(t), startHost(t)
+	replica.disk.SetCapacity(4 * mebibyte)
+	presaved := primary.writeDense(t, mebibyte/2)
+	checkNoError(t, presaved.ReplicateProvisionally(t.Context(), replica.address, Generation{1, 1}))
+	primary.write(t, version{}, replica.address, change{data: generateData(newRandom(2), 2*mebibyte)})
+	for _, l := range replica.listLineages() {
+		l.mu.Lock()
+		for start := range l.streams {
+			l.streams[start] = streamLease{renewalTime: time.Now().Add(-2 * abandonedStreamTime)}
+		}
+		l.mu.Unlock()
+	}
+	replica.writeDense(t, 2*mebibyte)
+	if replica.wasDiskFullRecently() {
+		t.Error("the store has recorded a full disk, expected it to keep its provisional image")
+	}
+}

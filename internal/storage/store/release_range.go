@@ -74,9 +74,8 @@ func (j *job) unpinRangeLocked(after, before Generation, hasSpace bool) (images 
 	// A range that ends with operation 0 has no cut of that incarnation.
 	keepsNewest := hasSpace && before.Operation > 0
 	for _, l := range j.lineages {
-		if isNewRange && !keepsNewest && len(l.streams) > 0 {
-			// A writer that is still streaming renews its lease, and its Pin demands any block that was freed.
-			clear(l.streams)
+		// A store learns of a job from its first stream, so a new range often precedes the cut that is streaming.
+		if isNewRange && !keepsNewest && l.streams.endIf(func(lease streamLease) bool { return lease.generation.isBelow(before) }) {
 			l.recordGarbageLocked()
 		}
 		for _, r := range l.roots {

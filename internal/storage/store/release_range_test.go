@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"testing"
 )
 
@@ -39,5 +40,23 @@ func TestReleaseRangeFreesStreamedBlocks(t *testing.T) {
 	checkNoError(t, replica.ReleaseRange(testJob, Generation{}, Generation{2, 0}))
 	if usedBytes := replica.getUsedBytes(); usedBytes != 0 {
 		t.Fatalf("the replica uses %d bytes, expected 0", usedBytes)
+	}
+}
+
+func TestReleaseRangeKeepsTheStreamOfALaterGeneration(t *testing.T) {
+	primary, replica := startHost(t), startHost(t)
+	var sentBytes atomic.Uint64
+	ctx := WithGeneration(t.Context(), Generation{1, 2})
+	streamed, err := primary.tryWrite(ctx, version{}, replica.address, change{data: generateData(newRandom(1), mebibyte)})
+	checkNoError(t, err)
+	checkNoError(t, replica.ReleaseRange(testJob, Generation{}, Generation{1, 0}))
+	replica.sweep()
+	_, err = streamed.Replicate(WithSentCounter(ctx, &sentBytes), replica.address, Generation{1, 2})
+	if checkNoError(t, err); sentBytes.Load() != 0 {
+		t.Errorf("Replicate sent %d bytes that had been streamed, expected 0", sentBytes.Load())
+	}
+	_, err = streamed.Replicate(WithSentCounter(ctx, &sentBytes), startHost(t).address, Generation{1, 2})
+	if checkNoError(t, err); sentBytes.Load() < mebibyte {
+		t.Errorf("Replicate counted %d bytes for an empty store, expected at least %d", sentBytes.Load(), mebibyte)
 	}
 }

@@ -89,7 +89,7 @@ func (i *Image) supplyDemand(ctx context.Context, transfer *pacing.Transfer, con
 	if err := i.readBlocks(ctx, blocks, data, keepIfPossible); err != nil {
 		return err
 	}
-	if err := destination.putRuns(ctx, transfer, listRuns(blocks), data, nil, 0); err != nil {
+	if err := destination.putRuns(ctx, transfer, listRuns(blocks), data, &storepb.Put{}, 0); err != nil {
 		return err
 	}
 	// The receiving loop reports a broken connection.

@@ -104,21 +104,30 @@ func readUnlessHole(file vfs.File, data []byte, offset int64) (length int, err e
 // writeSegments stores data at runs, without a sync. It blocks while too much data is dirty. A large batch that
 // would be evicted bypasses the page cache, if the file system allows that (journal/save-cost.md).
 func (l *lineage) writeSegments(runs []pageRun, data []byte, policy cachePolicy) error {
+	err := l.tryWriteSegments(runs, data, policy)
+	if errors.Is(err, ErrDiskFull) {
+		l.store.reclaimSpace()
+		err = l.tryWriteSegments(runs, data, policy)
+	}
+	return l.store.observeWriteError(err)
+}
+
+func (l *lineage) tryWriteSegments(runs []pageRun, data []byte, policy cachePolicy) error {
 	if len(runs) == 1 && len(data) >= minWritebackBytes && policy.exemptNodes(data) == evictPages {
 		if err := l.writeDirect(runs, data); !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}
 	}
-	err := l.writeToCache(runs, data)
+	err := l.writeIfSpaceRemains(runs, data, allocateAndWrite)
 	if err == nil {
 		l.store.writeback.add(l, runs, data, policy)
 	}
 	return err
 }
 
-// writeToCache is writeSegments that leaves the writeback to the kernel or to the next sync.
+// writeToCache is writeSegments that leaves the writeback to the kernel or to the next sync. It waits for no sweep, which may read the same blocks.
 func (l *lineage) writeToCache(runs []pageRun, data []byte) error {
-	return l.writeIfSpaceRemains(runs, data, allocateAndWrite)
+	return l.store.observeWriteError(l.writeIfSpaceRemains(runs, data, allocateAndWrite))
 }
 
 // writeDirect is writeSegments past the page cache.
@@ -145,8 +154,12 @@ func (l *lineage) writeIfSpaceRemains(runs []pageRun, data []byte, write rangeWr
 	if err == nil {
 		err = classifyWriteError(l.writeRuns(runs, data, write))
 	}
+	return err
+}
+
+func (s *Store) observeWriteError(err error) error {
 	if errors.Is(err, ErrDiskFull) {
-		l.store.recordDiskFull()
+		s.recordDiskFull()
 	}
 	return err
 }

@@ -28,6 +28,13 @@ type WriterOptions struct {
 	Admit func(byteCount int) error
 }
 
+type generationKey struct{}
+
+// WithGeneration returns a context for NewWriter. The destination of its stream then keeps the blocks when it releases lower generations.
+func WithGeneration(ctx context.Context, generation Generation) context.Context {
+	return context.WithValue(ctx, generationKey{}, generation)
+}
+
 // Writer builds an image as a set of changes to a base image. It implements sparse.Writer. The
 // caller must end it with Finish or Abort.
 type Writer struct {
@@ -81,7 +88,9 @@ func (s *Store) NewWriter(ctx context.Context, jobID string, base *Image, option
 		appender:    newAppender(ownBase.lineage, options.StreamTo, s.getTransfer(ctx, pacing.Save).GetClass()),
 		leaves:      map[uint64]*leafChange{},
 	}
+	w.appender.generation, _ = ctx.Value(generationKey{}).(Generation)
 	if options.StreamContext != nil {
+		w.appender.streamContext = WithSentCounter(w.appender.streamContext, getSentCounter(options.StreamContext))
 		context.AfterFunc(options.StreamContext, w.appender.stopStream)
 	}
 	return w, nil

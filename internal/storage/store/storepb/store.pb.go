@@ -489,9 +489,11 @@ type Put struct {
 	// Set by a writer that streams: the first page that it appended to the segment of runs.
 	StreamStartPage *uint64 `protobuf:"varint,3,opt,name=stream_start_page,json=streamStartPage,proto3,oneof" json:"stream_start_page,omitempty"`
 	// The payload is S2 of the byte planes of the pages. The checksum is that of the pages.
-	IsCoded       bool `protobuf:"varint,4,opt,name=is_coded,json=isCoded,proto3" json:"is_coded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCoded bool `protobuf:"varint,4,opt,name=is_coded,json=isCoded,proto3" json:"is_coded,omitempty"`
+	// Set by a writer that streams, if it knows the generation with which its image will be pinned.
+	StreamGeneration *Generation `protobuf:"bytes,5,opt,name=stream_generation,json=streamGeneration,proto3" json:"stream_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -550,6 +552,13 @@ func (x *Put) GetIsCoded() bool {
 		return x.IsCoded
 	}
 	return false
+}
+
+func (x *Put) GetStreamGeneration() *Generation {
+	if x != nil {
+		return x.StreamGeneration
+	}
+	return nil
 }
 
 // PageRun is a range of pages in a segment.
@@ -1027,12 +1036,13 @@ const file_internal_storage_store_storepb_store_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\rR\x05index\"8\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"\xaf\x01\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"\xf7\x01\n" +
 	"\x03Put\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.gang.store.v1.PageRunR\x04runs\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12/\n" +
 	"\x11stream_start_page\x18\x03 \x01(\x04H\x00R\x0fstreamStartPage\x88\x01\x01\x12\x19\n" +
-	"\bis_coded\x18\x04 \x01(\bR\aisCodedB\x14\n" +
+	"\bis_coded\x18\x04 \x01(\bR\aisCoded\x12F\n" +
+	"\x11stream_generation\x18\x05 \x01(\v2\x19.gang.store.v1.GenerationR\x10streamGenerationB\x14\n" +
 	"\x12_stream_start_page\"f\n" +
 	"\aPageRun\x12\x1d\n" +
 	"\n" +
@@ -1117,19 +1127,20 @@ var file_internal_storage_store_storepb_store_proto_depIdxs = []int32{
 	4,  // 5: gang.store.v1.Request.list_feed_batch:type_name -> gang.store.v1.ListFeedBatch
 	5,  // 6: gang.store.v1.GetOverlay.extents:type_name -> gang.store.v1.Extent
 	7,  // 7: gang.store.v1.Put.runs:type_name -> gang.store.v1.PageRun
-	12, // 8: gang.store.v1.Pin.generation:type_name -> gang.store.v1.Generation
-	12, // 9: gang.store.v1.Pin.first_generation:type_name -> gang.store.v1.Generation
-	0,  // 10: gang.store.v1.Response.status:type_name -> gang.store.v1.Status
-	9,  // 11: gang.store.v1.Response.demand:type_name -> gang.store.v1.Demand
-	5,  // 12: gang.store.v1.Response.extents:type_name -> gang.store.v1.Extent
-	12, // 13: gang.store.v1.PinRecord.floor:type_name -> gang.store.v1.Generation
-	8,  // 14: gang.store.v1.PinRecord.pins:type_name -> gang.store.v1.Pin
-	7,  // 15: gang.store.v1.PinRecord.retained_runs:type_name -> gang.store.v1.PageRun
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 8: gang.store.v1.Put.stream_generation:type_name -> gang.store.v1.Generation
+	12, // 9: gang.store.v1.Pin.generation:type_name -> gang.store.v1.Generation
+	12, // 10: gang.store.v1.Pin.first_generation:type_name -> gang.store.v1.Generation
+	0,  // 11: gang.store.v1.Response.status:type_name -> gang.store.v1.Status
+	9,  // 12: gang.store.v1.Response.demand:type_name -> gang.store.v1.Demand
+	5,  // 13: gang.store.v1.Response.extents:type_name -> gang.store.v1.Extent
+	12, // 14: gang.store.v1.PinRecord.floor:type_name -> gang.store.v1.Generation
+	8,  // 15: gang.store.v1.PinRecord.pins:type_name -> gang.store.v1.Pin
+	7,  // 16: gang.store.v1.PinRecord.retained_runs:type_name -> gang.store.v1.PageRun
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_store_storepb_store_proto_init() }
