@@ -52,8 +52,10 @@ func formatRequest(message proto.Message) string {
 		appendIf(request.Deadline != nil, "deadline=%v", request.Deadline.AsDuration())
 		for _, image := range request.Replacements {
 			appendIf(true, "replace=(writer=%s size=%dMiB excluded=%v optional=%t)", image.Writer, image.SizeBytes>>20, image.ExcludedHosts, image.IsOptional)
+			appendIf(image.FormerHost != "", "former=%s", image.FormerHost)
 		}
 		appendIf(len(request.AvoidHosts) > 0, "avoid=%v", request.AvoidHosts)
+		appendIf(len(request.SlowHosts) > 0, "slow=%v", request.SlowHosts)
 	case *gangpb.CommitCheckpointRequest:
 		appendIf(true, "id=%d rank_images=%d", request.Checkpoint.Id, len(request.Checkpoint.Ranks))
 		appendIf(request.Checkpoint.MayBeStalled, "may_be_stalled continues=%t", request.Checkpoint.ContinuesStall)

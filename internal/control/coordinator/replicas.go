@@ -34,9 +34,22 @@ type replica struct {
 
 	// pending is from the writer's newest report. It is nil if that did not list the copy, or preceded the choice of host.
 	pending *workerpb.PendingCopy
-	// startTime and progressTime date the first and the newest increase of transferredBytes.
-	transferredBytes        uint64
-	startTime, progressTime time.Time
+	// progressTime dates the newest increase of transferredBytes.
+	transferredBytes uint64
+	progressTime     time.Time
+	meter            rateMeter
+	// trial describes the transfer that was given up for slowness, until the one to host has a rate.
+	trial *copyEstimate
+}
+
+// replacement is the reason for which entry needs another host. Exactly one of the other fields is set.
+type replacement struct {
+	entry   *replica
+	failure *workerpb.Failure
+	// trial describes the present transfer, which is slow.
+	trial *copyEstimate
+	// formerHost ends a trial that has gained nothing.
+	formerHost string
 }
 
 // replicaTable is the one record of a running Save or Presave step's replica hosts.
@@ -53,11 +66,13 @@ type replicaTable struct {
 	hadOutage bool
 	// reviewTime is the earliest next comparison of the copies' progress.
 	reviewTime time.Time
+	// slowHosts have been found to be the slow end of a copy.
+	slowHosts []string
 }
 
 func (c *Coordinator) newReplicaTable(plan *gangpb.CheckpointPlan, sequence uint64) *replicaTable {
 	maps.Copy(c.job.Addresses, plan.Addresses)
-	table := &replicaTable{reported: map[string][]*replica{}, reviewTime: c.now.Add(minRedirectionDelay)}
+	table := &replicaTable{reported: map[string][]*replica{}}
 	for index, host := range append(slices.Clip(plan.RankReplicas), plan.DirectoryReplica) {
 		writer := c.job.Coordinator
 		if index < len(plan.RankReplicas) {
@@ -103,8 +118,10 @@ func (c *Coordinator) observeCopies(current *operation, writer string, copies []
 		if pending.TransferredBytes > entry.transferredBytes {
 			entry.transferredBytes, entry.progressTime = pending.TransferredBytes, c.now
 		}
-		if entry.startTime.IsZero() {
-			entry.startTime = c.now
+		if c.isTransferPreempted(entry) {
+			entry.meter, entry.progressTime = rateMeter{}, c.now
+		} else if pending.RemainingBytes > 0 {
+			entry.meter.addSample(progressSample{c.now, pending.SentBytes}, c.getRateWindow())
 		}
 	}
 	table.reported[writer] = reported
@@ -128,7 +145,7 @@ func (c *Coordinator) reviewReplicas(owner protocol) {
 	if table.hadOutage = table.hadOutage || c.isInOutage(); table.awaitsLeader || c.isInOutage() {
 		return
 	}
-	var failed []*replica
+	var failed []replacement
 	for _, writer := range current.hosts {
 		for _, entry := range current.listPendingCopies(writer) {
 			failure, state := entry.pending.Failure, c.hosts[entry.host]
@@ -145,53 +162,60 @@ func (c *Coordinator) reviewReplicas(owner protocol) {
 				c.abortForReplica(owner, failure)
 				return
 			default:
-				failed = append(failed, entry)
+				failed = append(failed, replacement{entry: entry, failure: failure})
 			}
 		}
 	}
-	if len(failed) == 0 {
-		failed = c.listSlowCopies(current)
-	}
 	if len(failed) > 0 {
-		c.requestReplacements(owner, failed)
+		c.requestReplacements(owner, failed, nil)
+	} else if slow, avoidHosts := c.reviewSlowCopies(current); len(slow) > 0 {
+		c.requestReplacements(owner, slow, avoidHosts)
 	}
 }
 
-func (c *Coordinator) requestReplacements(owner protocol, entries []*replica) {
+func (c *Coordinator) requestReplacements(owner protocol, replacements []replacement, avoidHosts []string) {
 	current, request := owner.getOperation().step, c.newPlanRequest()
 	table := current.replicas
-	var failures []*workerpb.Failure
-	for _, entry := range entries {
-		failure := entry.pending.Failure
-		replacement := &gangpb.ReplicaReplacement{
-			Writer: entry.writer, SizeBytes: entry.pending.SizeBytes, ExcludedHosts: append(slices.Clone(entry.formerHosts), entry.host), IsOptional: failure == nil,
+	failures := slices.Clone(table.failures)
+	for _, r := range replacements {
+		image := &gangpb.ReplicaReplacement{
+			Writer: r.entry.writer, SizeBytes: r.entry.pending.SizeBytes, ExcludedHosts: append(slices.Clone(r.entry.formerHosts), r.entry.host),
+			IsOptional: r.failure == nil, FormerHost: r.formerHost,
 		}
-		if !table.isDirectory(entry) {
-			replacement.Rank = &entry.index
+		if !table.isDirectory(r.entry) {
+			image.Rank = &r.entry.index
 		}
-		request.Replacements, failures = append(request.Replacements, replacement), append(failures, failure)
+		if r.failure != nil && r.entry.trial != nil {
+			image.FormerHost = r.entry.trial.host
+		}
+		request.Replacements, failures = append(request.Replacements, image), append(failures, r.failure)
 	}
-	for _, failure := range slices.Concat(table.failures, failures) {
-		if failure.GetIsReplicaDiskFault() && !slices.Contains(request.AvoidHosts, failure.Host) {
-			request.AvoidHosts = append(request.AvoidHosts, failure.Host)
+	for _, failure := range failures {
+		if failure.GetIsReplicaDiskFault() {
+			avoidHosts = append(avoidHosts, failure.Host)
+		}
+	}
+	for _, host := range avoidHosts {
+		if !slices.Contains(request.AvoidHosts, host) {
+			request.AvoidHosts = append(request.AvoidHosts, host)
 		}
 	}
 	table.awaitsLeader = true
 	c.callLeader(request, func(reply Reply) {
 		if table.awaitsLeader = false; c.isOpen(owner) && owner.getOperation().step == current {
 			plan, _ := reply.Message.(*gangpb.CheckpointPlan)
-			c.applyReplacements(owner, entries, failures, plan)
+			c.applyReplacements(owner, replacements, plan)
 		}
 	})
 }
 
-// applyReplacements takes the leader's answer for entries, which is nil after a refusal. An element of failures is nil for a slow copy.
-func (c *Coordinator) applyReplacements(owner protocol, entries []*replica, failures []*workerpb.Failure, plan *gangpb.CheckpointPlan) {
+// applyReplacements takes the leader's answer for replacements, which is nil after a refusal.
+func (c *Coordinator) applyReplacements(owner protocol, replacements []replacement, plan *gangpb.CheckpointPlan) {
 	current := owner.getOperation().step
 	table := current.replicas
 	var redirected []*replica
-	for position, entry := range entries {
-		failure, host := failures[position], ""
+	for position, r := range replacements {
+		entry, host := r.entry, ""
 		if position < len(plan.GetReplacements()) {
 			host = plan.Replacements[position]
 		}
@@ -199,22 +223,21 @@ func (c *Coordinator) applyReplacements(owner protocol, entries []*replica, fail
 		case entry.pending == nil || current.results[current.indexes[entry.writer]] != nil:
 			continue
 		case host != "":
-			c.emitRedirection(table, entry, host, failure)
-			entry.formerHosts, entry.host, entry.isRepeated = append(entry.formerHosts, entry.host), host, false
+			c.emitRedirection(table, r, host)
+			entry.formerHosts = append(slices.DeleteFunc(entry.formerHosts, func(former string) bool { return former == host }), entry.host)
+			entry.host, entry.isRepeated, entry.trial = host, false, r.trial
 			c.job.Addresses[host] = plan.Addresses[host]
-			if failure == nil {
-				c.redirectionTimes[entry.index] = c.now
-			} else {
-				table.failures = append(table.failures, failure)
+			if r.failure != nil {
+				table.failures = append(table.failures, r.failure)
 			}
-		case failure == nil:
-			table.reviewTime = c.now.Add(minRedirectionDelay)
+		case r.failure == nil:
+			entry.trial, table.reviewTime = nil, c.now.Add(c.getRateWindow())
 			continue
-		case failure.Cause.GetKind() == gangpb.CauseDiskFull && !entry.isRepeated:
+		case r.failure.Cause.GetKind() == gangpb.CauseDiskFull && !entry.isRepeated:
 			// A full store frees its provisional images and its garbage.
 			entry.isRepeated = true
 		default:
-			c.abortForReplica(owner, failure)
+			c.abortForReplica(owner, r.failure)
 			return
 		}
 		redirected = append(redirected, entry)
@@ -222,13 +245,16 @@ func (c *Coordinator) applyReplacements(owner protocol, entries []*replica, fail
 	c.redirect(owner.getOperation(), redirected)
 }
 
-func (c *Coordinator) emitRedirection(table *replicaTable, entry *replica, host string, failure *workerpb.Failure) {
+func (c *Coordinator) emitRedirection(table *replicaTable, r replacement, host string) {
+	entry := r.entry
 	image, reason := gangpb.FormatRankImage(int(entry.index)), fmt.Sprintf("the transfer to host %s is slow", entry.host)
 	if table.isDirectory(entry) {
 		image = "the job directory"
 	}
-	if failure != nil {
-		reason = failure.Message
+	if r.failure != nil {
+		reason = r.failure.Message
+	} else if r.formerHost != "" {
+		reason = fmt.Sprintf("the transfer to host %s is no faster", entry.host)
 	}
 	c.emit(c.newCutEvent(gangpb.EventSaveRedirected, entry.writer, fmt.Sprintf("sends %s from host %s to host %s instead: %s", image, entry.writer, host, reason)))
 }
@@ -242,7 +268,7 @@ func (c *Coordinator) redirect(current *operation, entries []*replica) {
 		}
 		sequence := c.sendRedirect(current, entries[:count])
 		for _, entry := range entries[:count] {
-			entry.sequence, entry.pending, entry.progressTime = sequence, nil, c.now
+			entry.sequence, entry.pending, entry.progressTime, entry.meter = sequence, nil, c.now, rateMeter{}
 		}
 		entries = entries[count:]
 	}

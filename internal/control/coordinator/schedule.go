@@ -50,6 +50,9 @@ type cutSchedule struct {
 	failedReplicas []failedReplica
 	// isRefusalReported is set once an event has said why the leader plans no cut.
 	isRefusalReported bool
+	// unreportedSlowHosts go into the next gangpb.PlanCheckpointRequest.
+	unreportedSlowHosts []string
+	slowWriter          slowWriter
 }
 
 type failedReplica struct {
@@ -113,6 +116,7 @@ func (c *Coordinator) newPlanRequest() *gangpb.PlanCheckpointRequest {
 	})
 	request := &gangpb.PlanCheckpointRequest{Job: c.getIncarnation(), ExpectedDuration: durationpb.New(c.estimateCutDuration())}
 	request.AbortedOperation, request.WasDiskFull = c.schedule.abortedOperation, c.schedule.wasDiskFull
+	request.SlowHosts, c.schedule.unreportedSlowHosts = c.schedule.unreportedSlowHosts, nil
 	// Aborted cuts may have filled those disks, and other hosts may lack the space for a further copy.
 	retriesFullDisks := c.schedule.abortCount > 0 && c.schedule.abortCount%2 == 0
 	for _, replica := range c.schedule.failedReplicas {
@@ -130,6 +134,7 @@ func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 	for index := range s.failedReplicas {
 		s.failedReplicas[index].awaitsCommit = false
 	}
+	c.reviewSlowWriter()
 	s.history.Add(duration)
 }
 

@@ -1,23 +1,20 @@
 package coordinator
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 )
 
-// A commit waits for the last second copy, and the slowest of hundreds of paths is many times slower than the
-// typical one. A copy that lags far behind therefore gets another replica host. See journal/slow-replicas.md.
+// A commit waits for the last second copy, and the slowest of hundreds of paths is many times slower than the typical one.
+// A late copy therefore gets another replica host on trial. If that is no faster, the writer is the slow end, and the copy
+// returns to the host that has most of it. See journal/save-tail.md.
 const (
-	// minRedirectionDelay is the age of a save before which its rates say little.
-	minRedirectionDelay = 10 * time.Second
-	// redirectionGainFactor is the margin for the case that the writer itself is slow.
-	redirectionGainFactor = 2
-	// A writer that has sent or received another image within fastCopyFactor typical saves is not slow. Its copy needs no margin if it
-	// takes slowCopyFactor of them, because the same path would delay every later cut.
-	fastCopyFactor = 2
-	slowCopyFactor = 3
-	// redirectionPeriod is the least time between two redirections of one image for slowness. Each sends it whole.
+	// A copy is slow if it needs slowCopyFactor times the time of all its writer's remaining bytes at the typical rate.
+	slowCopyFactor = 2
+	// minTrialGain is the ratio of the new rate to the former that shows the former host to be slow.
+	minTrialGain = 1.5
+	// redirectionPeriod is the least time from a trial that gained nothing to the image's next.
 	redirectionPeriod = time.Hour
 	// minTransferStall without a transferred byte shows a disk that hangs, and not one that syncs.
 	minTransferStall = 30 * time.Second
@@ -31,90 +28,191 @@ type transferProgress struct {
 
 func (p transferProgress) countBytes() uint64 { return p.lastBytes - p.firstBytes }
 
-// finishedSave is a host's completed part of a step.
-type finishedSave struct {
-	host                          string
-	duration                      time.Duration
-	transferredBytes, storedBytes float64
+// copyEstimate predicts a copy's transfer to one host.
+type copyEstimate struct {
+	host string
+	// changeBytes is what the next cut is expected to send. bytesPerSecond is 0 for a transfer that hangs.
+	remainingBytes, changeBytes, bytesPerSecond float64
 }
 
-// findTypicalSave returns the save of median duration, once half of the hosts have finished.
-func (s *step) findTypicalSave() (typical finishedSave, exists bool) {
-	var saves []finishedSave
-	for index, host := range s.hosts {
-		if result, progress := s.results[index], s.progress[host]; result.GetStoredBytes() > 0 && progress.countBytes() > 0 {
-			saves = append(saves, finishedSave{host, progress.lastTime.Sub(s.startTime), float64(progress.countBytes()), float64(result.StoredBytes)})
+// computeSeconds returns the time of the transfer and of the next cut's, which keeps the host.
+func (e copyEstimate) computeSeconds() float64 {
+	return (e.remainingBytes + e.changeBytes + 1) / e.bytesPerSecond
+}
+
+// copyReview is one comparison of a step's copies.
+type copyReview struct {
+	step        *step
+	writers     map[string]*writerProgress
+	typicalRate float64
+	// estimates has the unfinished copies whose rate is known.
+	estimates map[*replica]copyEstimate
+	// isFast is set for both ends of a copy that is not slow. slowPeers has, for each end of a slow copy, the other ends.
+	isFast    map[string]bool
+	slowPeers map[string]map[string]bool
+}
+
+func (c *Coordinator) newCopyReview(current *step) *copyReview {
+	r := &copyReview{step: current, estimates: map[*replica]copyEstimate{}, isFast: map[string]bool{}, slowPeers: map[string]map[string]bool{}}
+	if r.writers, r.typicalRate = current.measureWriters(c.getRateWindow()); r.typicalRate == 0 {
+		return nil
+	}
+	isPending := map[*replica]bool{}
+	for _, progress := range r.writers {
+		for _, entry := range progress.pending {
+			isPending[entry] = true
+			if estimate, isKnown := c.estimateCopy(r, entry); isKnown {
+				r.estimates[entry] = estimate
+			}
 		}
 	}
-	if len(saves) < 2 || 2*len(saves) < len(s.hosts) {
-		return typical, false
+	for _, entry := range current.replicas.entries {
+		rate := entry.meter.getRecentRate(c.getRateWindow())
+		if !isPending[entry] && entry.meter.newest.time.After(entry.meter.first.time) {
+			rate = entry.meter.newest.computeRateSince(entry.meter.first)
+		}
+		if r.isSlow(entry) {
+			r.addSlowPeer(entry.writer, entry.host)
+			r.addSlowPeer(entry.host, entry.writer)
+		} else if slowCopyFactor*rate >= r.typicalRate {
+			r.isFast[entry.writer], r.isFast[entry.host] = true, true
+		}
 	}
-	slices.SortFunc(saves, func(a, b finishedSave) int { return cmp.Compare(a.duration, b.duration) })
-	return saves[len(saves)/2], true
+	return r
 }
 
-// listSlowCopies compares each unfinished copy's remaining time with that of its writer's unfinished images, sent whole at the
-// typical rate. It assumes the typical amount of work, so an image that only has more is not listed while it advances.
-func (c *Coordinator) listSlowCopies(current *step) (slow []*replica) {
+func (c *Coordinator) estimateCopy(r *copyReview, entry *replica) (estimate copyEstimate, isKnown bool) {
+	pending := entry.pending
+	estimate = copyEstimate{
+		host: entry.host, remainingBytes: float64(pending.RemainingBytes), changeBytes: float64(min(pending.SentBytes+pending.RemainingBytes, pending.SizeBytes/2)),
+	}
+	// An image that has transferred nothing waits for its writer.
+	if pending.Failure != nil || entry.transferredBytes == 0 || c.isTransferPreempted(entry) {
+		return estimate, false
+	}
+	if stall := c.now.Sub(entry.progressTime); stall >= minTransferStall {
+		return estimate, stall.Seconds() > slowCopyFactor*float64(pending.SizeBytes)/r.typicalRate
+	}
+	estimate.bytesPerSecond = entry.meter.getRecentRate(c.getRateWindow())
+	return estimate, estimate.bytesPerSecond > 0 && !r.step.replicas.isDirectory(entry)
+}
+
+// isTransferPreempted reports whether the copy waits for an outage to end, or yields to a migration.
+func (c *Coordinator) isTransferPreempted(entry *replica) bool {
+	isMoving := func(host string) bool {
+		return host == c.migration.source || slices.Contains(c.migration.destinations, host)
+	}
+	return c.isInOutage() || c.migration != nil && (isMoving(entry.writer) || isMoving(entry.host))
+}
+
+func (r *copyReview) isSlow(entry *replica) bool {
+	estimate, isKnown := r.estimates[entry]
+	return isKnown && (estimate.bytesPerSecond == 0 ||
+		estimate.remainingBytes/estimate.bytesPerSecond > slowCopyFactor*r.writers[entry.writer].remainingBytes/r.typicalRate)
+}
+
+func (r *copyReview) addSlowPeer(host, peer string) {
+	if r.slowPeers[host] == nil {
+		r.slowPeers[host] = map[string]bool{}
+	}
+	r.slowPeers[host][peer] = true
+}
+
+// isSlowEnd reports whether the host's transfers with several others are or have been slow, and none is fast.
+func (r *copyReview) isSlowEnd(host string) bool {
+	return (len(r.slowPeers[host]) > 1 || slices.Contains(r.step.replicas.slowHosts, host)) && !r.isFast[host]
+}
+
+// listUnsuitableHosts returns the hosts that may be slow, and those whose disk a copy on trial may need again.
+func (r *copyReview) listUnsuitableHosts() []string {
+	hosts := slices.DeleteFunc(slices.Collect(maps.Keys(r.slowPeers)), func(host string) bool { return r.isFast[host] })
+	for _, entry := range r.step.replicas.entries {
+		if entry.trial != nil && entry.pending != nil {
+			hosts = append(hosts, entry.trial.host)
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// reviewSlowCopies returns the replacements that begin or revert a trial, and the hosts that they must avoid.
+func (c *Coordinator) reviewSlowCopies(current *step) (replacements []replacement, avoidHosts []string) {
 	table := current.replicas
-	// Saves yield to a migration's transfers.
-	if c.now.Before(table.reviewTime) || c.migration != nil {
-		return nil
+	if c.now.Before(table.reviewTime) {
+		return nil, nil
 	}
-	table.reviewTime = c.now.Add(time.Second)
-	typical, exists := current.findTypicalSave()
-	if !exists {
-		return nil
+	table.reviewTime = c.now.Add(c.getRateWindow() / 10)
+	r := c.newCopyReview(current)
+	if r == nil {
+		return nil, nil
 	}
-	var typicalImageCount float64
-	for _, entry := range table.entries {
-		if entry.writer == typical.host && !table.isDirectory(entry) {
-			typicalImageCount++
+	for _, host := range slices.Sorted(maps.Keys(r.slowPeers)) {
+		if r.isSlowEnd(host) {
+			c.recordSlowHost(table, host)
 		}
 	}
-	typicalImageBytes := typical.transferredBytes / max(typicalImageCount, 1)
-	isFast := current.findFastHosts(typicalImageBytes, fastCopyFactor*typical.duration)
 	for _, writer := range current.hosts {
-		entries := current.listPendingCopies(writer)
-		var imageBytes float64
-		for _, entry := range entries {
-			imageBytes += float64(entry.pending.SizeBytes)
-		}
-		restartSeconds := typical.duration.Seconds() * imageBytes / typical.storedBytes
-		for _, entry := range entries {
-			// An image that has transferred nothing waits for its writer.
-			if entry.transferredBytes == 0 || entry.pending.Failure != nil || c.now.Sub(c.redirectionTimes[entry.index]) < redirectionPeriod {
-				continue
-			}
-			var remainingSeconds float64
-			if stall := c.now.Sub(entry.progressTime); stall >= max(minTransferStall, typical.duration) {
-				remainingSeconds = stall.Seconds()
-			}
-			elapsed := c.now.Sub(entry.startTime)
-			if elapsed >= minRedirectionDelay && !table.isDirectory(entry) && len(entry.formerHosts) == 0 {
-				fraction := float64(entry.transferredBytes) / typicalImageBytes
-				remainingSeconds = max(remainingSeconds, elapsed.Seconds()*(1/fraction-1))
-			}
-			gainFactor := float64(redirectionGainFactor)
-			if isFast[writer] && elapsed.Seconds()+remainingSeconds > slowCopyFactor*typical.duration.Seconds() {
-				gainFactor = 1
-			}
-			if remainingSeconds > max(gainFactor*restartSeconds, minRedirectionDelay.Seconds()) {
-				slow = append(slow, entry)
-			}
-		}
+		replacements = append(replacements, c.reviewWriter(r, writer)...)
 	}
-	return slow
+	return replacements, r.listUnsuitableHosts()
 }
 
-// findFastHosts returns both ends of each finished copy that transferred half of imageBytes or more, within duration of the step's start.
-func (s *step) findFastHosts(imageBytes float64, duration time.Duration) map[string]bool {
-	isFast := map[string]bool{}
-	for _, entry := range s.replicas.entries {
-		isFinished := entry.redirectTime.IsZero() && (entry.pending == nil || s.results[s.indexes[entry.writer]] != nil)
-		if isFinished && 2*float64(entry.transferredBytes) >= imageBytes && entry.progressTime.Sub(s.startTime) <= duration {
-			isFast[entry.writer], isFast[entry.host] = true, true
+// reviewWriter tries other hosts in place of one replica host at a time, since all of the writer's copies are slow if the writer is.
+func (c *Coordinator) reviewWriter(r *copyReview, writer string) (replacements []replacement) {
+	progress := r.writers[writer]
+	if slices.ContainsFunc(progress.pending, func(entry *replica) bool { return entry.trial != nil }) {
+		for _, entry := range progress.pending {
+			if estimate, isKnown := r.estimates[entry]; isKnown && entry.trial != nil && !c.endTrial(r, entry, estimate) {
+				replacements = append(replacements, replacement{entry: entry, formerHost: entry.trial.host})
+			}
+		}
+		return replacements
+	}
+	var changeSeconds float64
+	for _, entry := range progress.pending {
+		estimate := r.estimates[entry]
+		switch {
+		case !r.isSlow(entry):
+		case estimate.bytesPerSecond > 0 && r.isSlowEnd(writer) || c.now.Sub(c.redirectionTimes[entry.index]) < redirectionPeriod:
+			if estimate.bytesPerSecond > 0 && !r.isFast[writer] {
+				changeSeconds = max(changeSeconds, estimate.changeBytes/estimate.bytesPerSecond)
+			}
+		case len(entry.formerHosts) < maxReplacementCount && (len(replacements) == 0 || replacements[0].entry.host == entry.host):
+			otherBytes := progress.remainingBytes - estimate.remainingBytes
+			replaced := copyEstimate{remainingBytes: float64(entry.pending.SizeBytes) + otherBytes, changeBytes: estimate.changeBytes, bytesPerSecond: r.typicalRate}
+			if estimate.computeSeconds() > replaced.computeSeconds()+c.getRateWindow().Seconds() {
+				replacements = append(replacements, replacement{entry: entry, trial: &estimate})
+			}
 		}
 	}
-	return isFast
+	c.schedule.slowWriter.observe(writer, changeSeconds)
+	return replacements
+}
+
+// endTrial reports whether the copy stays with its new host, for which it has estimate.
+func (c *Coordinator) endTrial(r *copyReview, entry *replica, estimate copyEstimate) (isKept bool) {
+	former := entry.trial
+	estimate.changeBytes = former.changeBytes
+	switch {
+	case estimate.bytesPerSecond > 0 && estimate.bytesPerSecond >= minTrialGain*former.bytesPerSecond:
+		c.recordSlowHost(r.step.replicas, former.host)
+	case r.isFast[entry.writer] && len(entry.formerHosts) == 1:
+		// Both replica hosts may be slow.
+	default:
+		c.redirectionTimes[entry.index] = c.now
+		if !r.isFast[entry.writer] && estimate.bytesPerSecond > 0 {
+			c.recordSlowHost(r.step.replicas, entry.writer)
+		}
+	}
+	if isKept = estimate.computeSeconds() <= former.computeSeconds(); isKept {
+		entry.trial = nil
+	}
+	return isKept
+}
+
+// recordSlowHost names host in the next request to the leader, once in a step.
+func (c *Coordinator) recordSlowHost(table *replicaTable, host string) {
+	if !slices.Contains(table.slowHosts, host) {
+		table.slowHosts, c.schedule.unreportedSlowHosts = append(table.slowHosts, host), append(c.schedule.unreportedSlowHosts, host)
+	}
 }

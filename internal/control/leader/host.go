@@ -66,6 +66,8 @@ type host struct {
 	endedIncarnations []*gangpb.JobIncarnation
 	// avoidCopiesUntil is the uptime before which repairs prefer other hosts.
 	avoidCopiesUntil time.Duration
+	// slowTransfersUntil is the uptime before which the host counts as the slow end of its transfers.
+	slowTransfersUntil time.Duration
 	// isEvicting is set while the host drains, and the eviction time has passed.
 	isEvicting bool
 }
@@ -201,6 +203,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			CommodityMemoryBytes: int64(min(description.GetCommodityMemoryBytes(), maxHostCapacity)),
 			DrainDelay:           c.getDrainDelay(h),
 			ReplicaCount:         h.disk.replicaCount,
+			HasSlowTransfers:     c.uptime < h.slowTransfersUntil,
 			IsDiskLow:            h.load.GetIsDiskLow(),
 			Disk:                 h.getDisk(),
 		})

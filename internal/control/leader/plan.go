@@ -27,6 +27,7 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		return nil, err
 	}
 	c.recordAbortedCut(j, request)
+	c.recordSlowHosts(request.GetSlowHosts())
 	if err := c.checkNoRescue(j); err != nil {
 		return nil, status.Errorf(codes.Aborted, "plan checkpoint of job %s: %v", j.GetId(), err)
 	}

@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"google.golang.org/grpc/codes"
@@ -11,6 +12,17 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/scheduler"
 )
+
+// slowHostPeriod is how long a host that was the slow end of a copy gets other copies and ranks only as a last resort.
+const slowHostPeriod = time.Hour
+
+func (c *Core) recordSlowHosts(names []string) {
+	for _, name := range names {
+		if h := c.hostsByName[name]; h != nil {
+			h.slowTransfersUntil = c.uptime + slowHostPeriod
+		}
+	}
+}
 
 // buildReplicaCluster returns the hosts that can hold second copies, and those of them that should not.
 func (c *Core) buildReplicaCluster() (cluster *scheduler.Cluster, avoidHosts []string) {
@@ -70,6 +82,7 @@ func (c *Core) selectCutReplicas(j *job, sources, avoidHosts, currentReplicas []
 // replaceReplicas answers the replacements of request, and charges the hosts that it returns.
 func (c *Core) replaceReplicas(j *job, request *gangpb.PlanCheckpointRequest) *gangpb.CheckpointPlan {
 	cluster, unfitHosts := c.buildReplicaCluster()
+	slowHosts := c.listHostNames(func(h *host) bool { return c.uptime < h.slowTransfersUntil })
 	sizes, replicas := j.listImageSizes(), slices.Clone(j.replicas)
 	if len(replicas) == 0 {
 		// An earlier leader has planned the cut.
@@ -92,11 +105,15 @@ func (c *Core) replaceReplicas(j *job, request *gangpb.PlanCheckpointRequest) *g
 		} else if writer == j.GetCoordinator() {
 			index = len(sizes)
 		}
-		if replacement.GetSizeBytes() > 0 {
-			choice.Size.Bytes = clampBytes(replacement.GetSizeBytes())
-		}
-		if replacement.GetIsOptional() {
-			choice.MinFit = scheduler.FitsLaterCuts
+		// The image of a presave lacks the memory that keeps changing.
+		choice.Size.Bytes = max(choice.Size.Bytes, clampBytes(replacement.GetSizeBytes()))
+		if former := c.hostsByName[replacement.GetFormerHost()]; former != nil && !former.isUnresponsive() && !former.isDown() && former.name != writer {
+			choice.RequiredHost = former.name
+		} else if replacement.GetIsOptional() {
+			if replacement.GetFormerHost() != "" {
+				continue
+			}
+			choice.MinFit, choice.ExcludedHosts = scheduler.FitsLaterCuts, append(choice.ExcludedHosts, slowHosts...)
 		}
 		if selected := cluster.SelectReplica(choice); selected != nil {
 			if plan.Replacements[position] = selected.Name; index >= 0 {

@@ -94,7 +94,9 @@ type Host struct {
 	IsThrottled bool
 	// ReplicaCount is the number of second copies that running jobs send to this host.
 	ReplicaCount int
-	Disk         Disk
+	// HasSlowTransfers is set if the host has recently been the slow end of a second copy.
+	HasSlowTransfers bool
+	Disk             Disk
 	// IsDiskLow hosts get ranks only if those do not fit on others.
 	IsDiskLow bool
 	// DrainDelay is the time until the host's scheduled drain, or nil.
@@ -128,7 +130,7 @@ func (h *Host) getNoiseLevel() int {
 func (h *Host) hasBusyNeighbor() bool { return h.NeighborCPUs >= minBusyCPUs }
 
 // isUnfit reports whether the host is known to slow ranks in a way that Noise does not show.
-func (h *Host) isUnfit() bool { return h.isSlow || h.isDisturbed() }
+func (h *Host) isUnfit() bool { return h.isSlow || h.HasSlowTransfers || h.isDisturbed() }
 
 func (h *Host) isDisturbed() bool {
 	if h.SinceStraggler == nil {

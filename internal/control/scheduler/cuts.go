@@ -30,11 +30,14 @@ func (h *CutHistory) Add(duration time.Duration) {
 	h.durations = append(h.durations[max(0, len(h.durations)+1-historyLength):], duration)
 }
 
+// IsSteady reports whether two cuts have committed. The first writes whole images.
+func (h *CutHistory) IsSteady() bool { return len(h.durations) >= 2 }
+
 // EstimateDuration predicts the next cut's duration. It is pessimistic until two cuts have
 // committed, because the first may precede the program's use of its memory.
 func (h *CutHistory) EstimateDuration(interval time.Duration) time.Duration {
 	var minimum time.Duration
-	if len(h.durations) < 2 {
+	if !h.IsSteady() {
 		minimum = interval / 8
 	}
 	return slices.Max(append([]time.Duration{minimum}, h.durations...))
@@ -44,7 +47,7 @@ func (h *CutHistory) EstimateDuration(interval time.Duration) time.Duration {
 // incarnation may be the first to find the program's memory in use, and the first one after a restart sends
 // whole images to new replicas. Both therefore get the longest time that a job can sustain.
 func (h *CutHistory) EstimateRequiredTime(interval time.Duration) time.Duration {
-	if len(h.durations) < 2 {
+	if !h.IsSteady() {
 		return max(h.EstimateDuration(interval), interval/3)
 	}
 	return h.EstimateDuration(interval)

@@ -113,7 +113,16 @@ const (
 // computeHostCost returns the part of the cost of host that does not depend on its load.
 func (g *replicaGroup) computeHostCost(host *Host) (cost int64, isEligible bool) {
 	fit := g.computeFit(host)
-	if cost = int64(FitsLaterCuts-fit) * misfitCost; host.Rack == g.SourceRack {
+	switch {
+	case fit == DoesNotFit:
+		cost = 3 * misfitCost
+	case host.HasSlowTransfers && 2*g.getHeldBytes(host) <= g.Size.Bytes:
+		// A copy that is there already leaves only if its own transfer is slow.
+		cost = 2 * misfitCost
+	case fit == FitsNextCut:
+		cost = misfitCost
+	}
+	if host.Rack == g.SourceRack {
 		cost += sameRackCost
 	}
 	return cost, fit >= g.MinFit
@@ -142,8 +151,8 @@ func (g *replicaGroup) mayMoveTo(host *Host) bool {
 	return g.RequiredHost == "" && !slices.Contains(g.ExcludedHosts, host.Name) && !slices.Contains(g.AvoidHosts, host.Name)
 }
 
-// SelectReplica returns the host for the copy and charges it, or returns nil. A disk with room matters most, and
-// then another rack. Among equals it keeps a preferred host, so that transfers stay incremental. Otherwise
+// SelectReplica returns the host for the copy and charges it, or returns nil. A disk with room matters most, then a host
+// that is not slow, and then another rack. Among equals it keeps a preferred host, so that transfers stay incremental. Otherwise
 // it spreads copies over hosts, first over those with free CPUs, where a lost rank can restart from the local copy.
 func (c *Cluster) SelectReplica(request ReplicaRequest) *Host {
 	group := c.newReplicaGroup(request)

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
 // replicaHost is where an image's second copy goes. It is zero in a cluster of one host.
@@ -22,13 +24,30 @@ type replicaAttempt struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	replaced chan struct{}
+	// sentBytes counts what the host has acknowledged of the transfers with ctx.
+	sentBytes *atomic.Uint64
 	// failure is guarded by replicaTable.mu.
 	failure *workerpb.Failure
 }
 
 func newReplicaAttempt(stepContext context.Context, host replicaHost) *replicaAttempt {
-	ctx, cancel := context.WithCancel(stepContext)
-	return &replicaAttempt{replicaHost: host, ctx: ctx, cancel: cancel, replaced: make(chan struct{})}
+	attempt := &replicaAttempt{replicaHost: host, replaced: make(chan struct{}), sentBytes: new(atomic.Uint64)}
+	attempt.ctx, attempt.cancel = context.WithCancel(store.WithSentCounter(stepContext, attempt.sentBytes))
+	return attempt
+}
+
+// imageSize describes an image that is being saved.
+type imageSize struct {
+	// newBytes of totalBytes are not in its base, which the stores at holderAddresses have.
+	totalBytes, newBytes uint64
+	holderAddresses      []string
+}
+
+func (s imageSize) countMissingBytes(address string) uint64 {
+	if slices.Contains(s.holderAddresses, address) {
+		return s.newBytes
+	}
+	return s.totalBytes
 }
 
 // replicaChoice is the state of one workerpb.PendingCopy.
@@ -36,7 +55,7 @@ type replicaChoice struct {
 	sequence uint64
 	attempt  *replicaAttempt
 	// sizes has the images that are being saved, and begun those too that are finished.
-	sizes map[*imageSeries]uint64
+	sizes map[*imageSeries]imageSize
 	begun []*imageSeries
 }
 
@@ -63,7 +82,7 @@ func (t *replicaTable) getChoiceLocked(index int) *replicaChoice {
 			name = t.plan.RankReplicas[index]
 		}
 		attempt := newReplicaAttempt(t.ctx, replicaHost{name, t.plan.GetAddresses()[name].GetControl()})
-		t.choices[index] = &replicaChoice{sequence: t.sequence, attempt: attempt, sizes: map[*imageSeries]uint64{}}
+		t.choices[index] = &replicaChoice{sequence: t.sequence, attempt: attempt, sizes: map[*imageSeries]imageSize{}}
 	}
 	return t.choices[index]
 }
@@ -75,11 +94,11 @@ func (t *replicaTable) getAttempt(index int) *replicaAttempt {
 }
 
 // setPending lists the newest image of images in the reports, until setFinished.
-func (t *replicaTable) setPending(index int, images *imageSeries, sizeBytes uint64) {
+func (t *replicaTable) setPending(index int, images *imageSeries, size imageSize) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	choice := t.getChoiceLocked(index)
-	if choice.sizes[images] = sizeBytes; !slices.Contains(choice.begun, images) {
+	if choice.sizes[images] = size; !slices.Contains(choice.begun, images) {
 		choice.begun = append(choice.begun, images)
 	}
 }
@@ -134,10 +153,14 @@ func (t *replicaTable) listPendingCopies() (copies []*workerpb.PendingCopy) {
 			continue
 		}
 		pending := &workerpb.PendingCopy{Index: uint32(index), Sequence: choice.sequence, Failure: choice.attempt.failure}
+		var missingBytes uint64
 		for _, images := range choice.begun {
-			pending.SizeBytes += choice.sizes[images]
+			pending.SizeBytes += choice.sizes[images].totalBytes
 			pending.TransferredBytes += images.getTransferredBytes()
+			missingBytes += choice.sizes[images].countMissingBytes(choice.attempt.address)
 		}
+		pending.SentBytes = choice.attempt.sentBytes.Load()
+		pending.RemainingBytes = missingBytes - min(missingBytes, pending.SentBytes)
 		copies = append(copies, pending)
 	}
 	return copies

@@ -88,14 +88,16 @@ func (s *saver) saveImage(name string, index int, images *imageSeries, write wri
 	ctx, replica := s.ctx, s.replicas.getAttempt(index)
 	stopWatching := s.watchAttempt(name, replica)
 	defer func() { stopWatching() }()
-	s.replicas.setPending(index, images, images.beginSave(replica.ctx))
+	size := imageSize{totalBytes: images.beginSave(replica.ctx), newBytes: images.countPendingBytes(), holderAddresses: images.holderAddresses}
+	s.replicas.setPending(index, images, size)
 	defer s.replicas.setFinished(index, images)
 	image, storedBytes, err := write(ctx, replica.address)
 	if err != nil {
 		return err
 	}
 	defer image.Close()
-	s.replicas.setPending(index, images, image.GetSizeBytes())
+	size.totalBytes, size.newBytes = image.GetSizeBytes(), storedBytes
+	s.replicas.setPending(index, images, size)
 	generation := store.Generation{Incarnation: s.job.incarnation, Operation: s.current.number}
 	for {
 		saved, err := s.pin(replica.ctx, image, generation, replica.name, replica.address)

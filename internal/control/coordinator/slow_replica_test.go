@@ -1,0 +1,296 @@
+package coordinator_test
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/coordinator"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+// An image takes imageSeconds on a normal link.
+const (
+	imageBytes   = 1 << 30
+	imageSeconds = 10
+)
+
+// linkScenario is a scenario whose saves advance at the rates of the hosts' links. Each rank's copy first goes to the host of
+// the next rank, or to replica-of-HOST, and the leader has the spare hosts x, y and z.
+type linkScenario struct {
+	scenario
+	t *testing.T
+	// A host sends and receives that many times slower than normal. A negative factor stops its transfers after one second.
+	sendFactors, receiveFactors map[string]float64
+	// changeShares is the part of a writer's images that their first replica hosts lack. The default is all.
+	changeShares   map[string]float64
+	spareHosts     []string
+	needsPresave   bool
+	holdsLateSaves bool
+
+	firstHosts, holders []string
+	// missingBytes is by rank and replica host, and sentBytes by rank and sequence.
+	missingBytes, sentBytes map[string]float64
+	saveTime, commitTime    time.Time
+	commitCount             int
+}
+
+func newLinkScenario(t *testing.T, arguments string) *linkScenario {
+	s := &linkScenario{t: t, sendFactors: map[string]float64{}, receiveFactors: map[string]float64{}, spareHosts: []string{"x", "y", "z"}}
+	s.runLine("run " + arguments)
+	return s
+}
+
+func (s *linkScenario) runLine(line string) {
+	command, arguments, err := datadriven.ParseLine(line)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.runCommand(s.t, &datadriven.TestData{Cmd: command, CmdArgs: arguments})
+}
+
+func (s *linkScenario) setSlowHost(host string, factor float64) {
+	s.sendFactors[host], s.receiveFactors[host] = factor, factor
+}
+
+func (s *linkScenario) getMissingBytes(rank int) float64 {
+	key := fmt.Sprint(rank, s.copies[rank].host)
+	if _, exists := s.missingBytes[key]; !exists {
+		if s.missingBytes[key] = imageBytes; s.copies[rank].host == s.firstHosts[rank] {
+			s.missingBytes[key] *= cmp.Or(s.changeShares[s.hosts[rank]], 1)
+		}
+	}
+	return s.missingBytes[key]
+}
+
+// listActiveRanks returns the ranks of writer whose copies are unfinished.
+func (s *linkScenario) listActiveRanks(writer string) (ranks []int) {
+	for rank, host := range s.hosts {
+		if host == writer && !s.saveTime.IsZero() && s.getMissingBytes(rank) > 0 {
+			ranks = append(ranks, rank)
+		}
+	}
+	return ranks
+}
+
+func (s *linkScenario) advanceCopies(writer string) (copies []*workerpb.PendingCopy) {
+	ranks := s.listActiveRanks(writer)
+	for _, rank := range ranks {
+		state := s.copies[rank]
+		factor := max(cmp.Or(s.sendFactors[writer], 1)*float64(len(ranks)), s.receiveFactors[state.host])
+		byteCount := min(imageBytes/imageSeconds/factor*coordinator.TickInterval.Seconds(), s.getMissingBytes(rank))
+		if s.receiveFactors[state.host] < 0 && s.now.Sub(s.saveTime) > time.Second {
+			byteCount = 0
+		}
+		attempt := fmt.Sprint(rank, " ", state.sequence)
+		s.missingBytes[fmt.Sprint(rank, state.host)] -= byteCount
+		s.sentBytes[attempt] += byteCount
+		state.transferredBytes += uint64(byteCount)
+		copies = append(copies, &workerpb.PendingCopy{
+			Index: uint32(rank), Sequence: state.sequence, SizeBytes: imageBytes, TransferredBytes: state.transferredBytes,
+			SentBytes: uint64(s.sentBytes[attempt]), RemainingBytes: uint64(s.getMissingBytes(rank)),
+		})
+	}
+	return copies
+}
+
+func (s *linkScenario) planReplacements(request *gangpb.PlanCheckpointRequest, plan *gangpb.CheckpointPlan) {
+	for position, image := range request.Replacements {
+		plan.Replacements[position] = image.FormerHost
+		for _, host := range s.spareHosts {
+			isUsed := slices.ContainsFunc(s.copies, func(state *scenarioCopy) bool { return state.host == host })
+			if !isUsed && !slices.Contains(slices.Concat(image.ExcludedHosts, request.AvoidHosts, plan.Replacements[:position]), host) {
+				plan.Replacements[position] = cmp.Or(plan.Replacements[position], host)
+			}
+		}
+	}
+}
+
+// answerRequests leaves those of unfinished saves and of migrations pending.
+func (s *linkScenario) answerRequests() {
+	requests := s.pending
+	s.pending = nil
+	for _, request := range requests {
+		name := getRequestName(request.Message)
+		isSave := name == "Save" || name == "Presave"
+		if isSave && s.saveTime.IsZero() {
+			s.saveTime, s.firstHosts, s.missingBytes, s.sentBytes = s.now, s.listReplicas(), map[string]float64{}, map[string]float64{}
+		}
+		if isSave && len(s.listActiveRanks(request.Host)) > 0 || name == "ReserveMigration" {
+			s.pending = append(s.pending, request)
+			continue
+		}
+		answer := s.buildSuccess(request)
+		switch message := request.Message.(type) {
+		case *gangpb.PlanCheckpointRequest:
+			if s.planReplacements(message, answer.(*gangpb.CheckpointPlan)); len(message.Replacements) == 0 {
+				s.saveTime = time.Time{}
+			}
+		case *gangpb.CommitCheckpointRequest:
+			s.commitTime, s.holders, s.saveTime = s.now, s.listReplicas(), time.Time{}
+			s.commitCount++
+		}
+		s.apply(coordinator.Reply{RequestID: request.ID, Message: answer})
+	}
+}
+
+func (s *linkScenario) listReplicas() (hosts []string) {
+	for _, state := range s.copies {
+		hosts = append(hosts, state.host)
+	}
+	return hosts
+}
+
+func (s *linkScenario) advanceTick() {
+	s.now = s.now.Add(coordinator.TickInterval)
+	for _, host := range slices.Compact(slices.Clone(s.hosts)) {
+		isHeld := s.holdsLateSaves && !s.saveTime.IsZero() && s.now.Sub(s.saveTime) > 30*time.Second
+		report := &workerpb.Report{PendingCopies: s.advanceCopies(host), MayOverflowStaging: s.needsPresave, Held: isHeld}
+		for _, pending := range report.PendingCopies {
+			report.TransferredBytes += pending.TransferredBytes
+		}
+		s.apply(coordinator.HostReport{Host: host, Report: report})
+	}
+	s.apply(coordinator.Tick{})
+	s.answerRequests()
+}
+
+// runUntil returns the seconds until isDone.
+func (s *linkScenario) runUntil(isDone func() bool) float64 {
+	s.t.Helper()
+	startTime := s.now
+	for !isDone() {
+		if s.advanceTick(); s.now.Sub(startTime) > 20*time.Minute {
+			s.t.Fatalf("the condition does not hold after 20 minutes:\n%s", strings.Join(s.lines, "\n"))
+		}
+	}
+	return s.now.Sub(startTime).Seconds()
+}
+
+// runCut returns the seconds from a request to the next commit.
+func (s *linkScenario) runCut() float64 {
+	s.advanceTick()
+	s.runLine("checkpoint")
+	previousCount := s.commitCount
+	return s.runUntil(func() bool { return s.commitCount > previousCount })
+}
+
+func (s *linkScenario) countLines(text string) int {
+	return strings.Count(strings.Join(s.lines, "\n"), text)
+}
+
+func TestSlowCopies(t *testing.T) {
+	incremental := map[string]float64{"a": 0.4, "b": 0.4, "c": 0.4, "d": 0.4, "e": 0.4}
+	for name, test := range map[string]struct {
+		arguments string
+		prepare   func(*linkScenario)
+		// expectedHolders has a replica-of-HOST as HOST in upper case.
+		expectedHolders, expectedSlowHosts string
+		expectedRedirectionCount           int
+		maxSeconds                         float64
+	}{
+		"a slow receiver is replaced long before the others finish": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.setSlowHost("replica-of-c", 3) }, "A B x", "replica-of-c", 1, 14,
+		},
+		"a receiver that is a little slower stays": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.setSlowHost("replica-of-c", 1.8) }, "A B C", "", 0, 19,
+		},
+		"a host that only has more to save keeps its replica host": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.changeShares = map[string]float64{"a": 0.1, "b": 0.1} }, "A B C", "", 0, 11,
+		},
+		"a host with more ranks keeps its replica hosts": {"hosts=(a,b,c,c,c,c)", func(*linkScenario) {}, "A B C C C C", "", 0, 41},
+		"the whole image is sent if that beats the changes": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.changeShares, s.receiveFactors["replica-of-c"] = incremental, 5 }, "A B x", "replica-of-c", 1, 14,
+		},
+		"few changes stay on a slow path": {
+			"hosts=(a,b,c)", func(s *linkScenario) {
+				s.changeShares, s.receiveFactors["replica-of-c"] = map[string]float64{"a": 0.1, "b": 0.1, "c": 0.1}, 5
+			}, "A B C", "", 0, 6,
+		},
+		"a slow writer returns to the host that has its base": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.changeShares, s.sendFactors["c"] = incremental, 10 }, "A B C", "c", 2, 45,
+		},
+		"a host that is slow in both directions loses only the copy that it receives": {
+			"hosts=(a,b,c,d,e) ring", func(s *linkScenario) { s.setSlowHost("c", 5) }, "b x d e a", "c", 1, 51,
+		},
+		"a writer that receives fast tries a third host": {
+			"hosts=(a,b,c,d,e) ring", func(s *linkScenario) { s.receiveFactors["c"], s.receiveFactors["x"] = 8, 7 }, "b y d e a", "x", 2, 18,
+		},
+		"only the slow image of a host with several is redirected": {
+			"hosts=(a,b,c,c,d,e) ring", func(s *linkScenario) { s.receiveFactors["d"], s.changeShares = 20, map[string]float64{"c": 0.9} }, "b c c x e a", "d", 1, 23,
+		},
+		"a replica host whose disk hangs is replaced long before the step times out": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.receiveFactors["replica-of-c"] = -1 }, "A B x", "replica-of-c", 1, 42,
+		},
+		"a new replica host that hangs is given up for the slow one": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.receiveFactors["replica-of-c"], s.receiveFactors["x"] = 4, -1 }, "A B C", "", 2, 72,
+		},
+		"the save that follows a presave keeps the new replica host": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.needsPresave, s.receiveFactors["replica-of-c"] = true, 5 }, "A B x", "replica-of-c", 1, 25,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLinkScenario(t, test.arguments)
+			test.prepare(s)
+			seconds := s.runCut()
+			var slowHosts []string
+			for _, match := range regexp.MustCompile(`slow=\[(.*)]`).FindAllStringSubmatch(strings.Join(s.lines, "\n"), -1) {
+				slowHosts = append(slowHosts, match[1])
+			}
+			holders := slices.Clone(s.holders)
+			for index, holder := range holders {
+				if host, isFirst := strings.CutPrefix(holder, "replica-of-"); isFirst {
+					holders[index] = strings.ToUpper(host)
+				}
+			}
+			const format = "holders [%s], slow hosts [%s] and %d redirections"
+			actual := fmt.Sprintf(format, strings.Join(holders, " "), strings.Join(slowHosts, " "), s.countLines("checkpoint 1 sends"))
+			if expected := fmt.Sprintf(format, test.expectedHolders, test.expectedSlowHosts, test.expectedRedirectionCount); actual != expected || seconds > test.maxSeconds {
+				t.Errorf("%s after %.1f s, expected %s within %.0f s:\n%s", actual, seconds, expected, test.maxSeconds, strings.Join(s.lines, "\n"))
+			}
+		})
+	}
+}
+
+func TestSlowCopyIsRedirectedOnceAHostHasRoom(t *testing.T) {
+	s := newLinkScenario(t, "hosts=(a,b,c)")
+	s.receiveFactors["replica-of-c"], s.spareHosts = 10, nil
+	s.runLine("checkpoint")
+	if seconds := s.runUntil(func() bool { return s.countLines("replace=") == 3 }); seconds < 9 {
+		t.Errorf("the third request came after %.1f s, expected one in each window of 3 s", seconds)
+	}
+	s.spareHosts = []string{"x"}
+	if s.runUntil(func() bool { return s.commitCount == 1 }); s.holders[2] != "x" {
+		t.Errorf("the copy is on %s, expected x", s.holders[2])
+	}
+}
+
+func TestTimeoutAvoidsTheNewReplicaHostToo(t *testing.T) {
+	s := newLinkScenario(t, "hosts=(a,b,c)")
+	s.receiveFactors["replica-of-c"], s.receiveFactors["x"] = -1, -1
+	s.runLine("checkpoint")
+	s.runUntil(func() bool { return s.countLines("timed out") > 0 && s.countLines("checkpoint 1 started") == 2 })
+	if s.countLines("leader <- PlanCheckpoint avoid=[c x replica-of-c]") != 1 {
+		t.Errorf("expected the second plan to avoid both replica hosts:\n%s", strings.Join(s.lines, "\n"))
+	}
+}
+
+func TestRanksLeaveASlowWriterOnceItHasCostTheirBlackout(t *testing.T) {
+	for factor, expectsMove := range map[float64]bool{6: false, 12: true} {
+		s := newLinkScenario(t, "hosts=(a,b,c,d,e) ring")
+		s.changeShares, s.holdsLateSaves = map[string]float64{"a": 0.4, "b": 0.4, "c": 0.4, "d": 0.4, "e": 0.4}, true
+		s.setSlowHost("c", factor)
+		s.runUntil(func() bool { return s.commitCount == 8 || s.countLines("ReserveMigration") > 0 })
+		// A blackout of 48 s is worth three holds of 18 s, and those of the first two cuts do not count.
+		if expectedCount := map[bool]int{false: 8, true: 5}[expectsMove]; s.commitCount != expectedCount || expectsMove != (s.countLines("ReserveMigration") > 0) {
+			t.Errorf("factor %v gave %d commits, expected %d and expectsMove=%t:\n%s", factor, s.commitCount, expectedCount, expectsMove, strings.Join(s.lines, "\n"))
+		}
+	}
+}
