@@ -66,8 +66,6 @@ type replicaTable struct {
 	hadOutage bool
 	// reviewTime is the earliest next comparison of the copies' progress.
 	reviewTime time.Time
-	// slowHosts have been found to be the slow end of a copy.
-	slowHosts []string
 }
 
 func (c *Coordinator) newReplicaTable(plan *gangpb.CheckpointPlan, sequence uint64) *replicaTable {

@@ -50,7 +50,8 @@ type cutSchedule struct {
 	failedReplicas []failedReplica
 	// isRefusalReported is set once an event has said why the leader plans no cut.
 	isRefusalReported bool
-	// unreportedSlowHosts go into the next gangpb.PlanCheckpointRequest.
+	// slowHostTimes dates the finding that a host is the slow end of a copy. unreportedSlowHosts go into the next request for a plan.
+	slowHostTimes       map[string]time.Time
 	unreportedSlowHosts []string
 	slowWriter          slowWriter
 }

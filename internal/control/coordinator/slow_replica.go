@@ -14,7 +14,7 @@ const (
 	slowCopyFactor = 2
 	// minTrialGain is the ratio of the new rate to the former that shows the former host to be slow.
 	minTrialGain = 1.5
-	// redirectionPeriod is the least time from a trial that gained nothing to the image's next.
+	// redirectionPeriod is the least time from a trial that gained nothing to the image's next. A slow host is remembered for as long.
 	redirectionPeriod = time.Hour
 	// minTransferStall without a transferred byte shows a disk that hangs, and not one that syncs.
 	minTransferStall = 30 * time.Second
@@ -50,10 +50,12 @@ type copyReview struct {
 	// isFast is set for both ends of a copy that is not slow. slowPeers has, for each end of a slow copy, the other ends.
 	isFast    map[string]bool
 	slowPeers map[string]map[string]bool
+	wasSlow   func(host string) bool
 }
 
 func (c *Coordinator) newCopyReview(current *step) *copyReview {
 	r := &copyReview{step: current, estimates: map[*replica]copyEstimate{}, isFast: map[string]bool{}, slowPeers: map[string]map[string]bool{}}
+	r.wasSlow = c.wasSlowHost
 	if r.writers, r.typicalRate = current.measureWriters(c.getRateWindow()); r.typicalRate == 0 {
 		return nil
 	}
@@ -120,7 +122,7 @@ func (r *copyReview) addSlowPeer(host, peer string) {
 
 // isSlowEnd reports whether the host's transfers with several others are or have been slow, and none is fast.
 func (r *copyReview) isSlowEnd(host string) bool {
-	return (len(r.slowPeers[host]) > 1 || slices.Contains(r.step.replicas.slowHosts, host)) && !r.isFast[host]
+	return (len(r.slowPeers[host]) > 1 || r.wasSlow(host)) && !r.isFast[host]
 }
 
 // listUnsuitableHosts returns the hosts that may be slow, and those whose disk a copy on trial may need again.
@@ -148,7 +150,7 @@ func (c *Coordinator) reviewSlowCopies(current *step) (replacements []replacemen
 	}
 	for _, host := range slices.Sorted(maps.Keys(r.slowPeers)) {
 		if r.isSlowEnd(host) {
-			c.recordSlowHost(table, host)
+			c.recordSlowHost(host)
 		}
 	}
 	for _, writer := range current.hosts {
@@ -193,15 +195,20 @@ func (c *Coordinator) reviewWriter(r *copyReview, writer string) (replacements [
 func (c *Coordinator) endTrial(r *copyReview, entry *replica, estimate copyEstimate) (isKept bool) {
 	former := entry.trial
 	estimate.changeBytes = former.changeBytes
+	isFaster := estimate.bytesPerSecond > 0 && estimate.bytesPerSecond >= minTrialGain*former.bytesPerSecond
+	if !isFaster {
+		// A smaller difference is chance.
+		estimate.bytesPerSecond = min(estimate.bytesPerSecond, former.bytesPerSecond)
+	}
 	switch {
-	case estimate.bytesPerSecond > 0 && estimate.bytesPerSecond >= minTrialGain*former.bytesPerSecond:
-		c.recordSlowHost(r.step.replicas, former.host)
+	case isFaster:
+		c.recordSlowHost(former.host)
 	case r.isFast[entry.writer] && len(entry.formerHosts) == 1:
 		// Both replica hosts may be slow.
 	default:
 		c.redirectionTimes[entry.index] = c.now
 		if !r.isFast[entry.writer] && estimate.bytesPerSecond > 0 {
-			c.recordSlowHost(r.step.replicas, entry.writer)
+			c.recordSlowHost(entry.writer)
 		}
 	}
 	if isKept = estimate.computeSeconds() <= former.computeSeconds(); isKept {
@@ -210,9 +217,17 @@ func (c *Coordinator) endTrial(r *copyReview, entry *replica, estimate copyEstim
 	return isKept
 }
 
-// recordSlowHost names host in the next request to the leader, once in a step.
-func (c *Coordinator) recordSlowHost(table *replicaTable, host string) {
-	if !slices.Contains(table.slowHosts, host) {
-		table.slowHosts, c.schedule.unreportedSlowHosts = append(table.slowHosts, host), append(c.schedule.unreportedSlowHosts, host)
+func (c *Coordinator) wasSlowHost(host string) bool {
+	return c.now.Sub(c.schedule.slowHostTimes[host]) < redirectionPeriod
+}
+
+// recordSlowHost names host in the next request to the leader, unless it is known.
+func (c *Coordinator) recordSlowHost(host string) {
+	s := &c.schedule
+	if s.slowHostTimes == nil {
+		s.slowHostTimes = map[string]time.Time{}
+	}
+	if !c.wasSlowHost(host) {
+		s.slowHostTimes[host], s.unreportedSlowHosts = c.now, append(s.unreportedSlowHosts, host)
 	}
 }

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"testing"
@@ -420,5 +421,31 @@ func TestRankMovesToAHolderOnlyWithRoomForItsChanges(t *testing.T) {
 		if _, err := h.core.ReserveMigration(job.GetCoordinator(), request); (err == nil) != (index == 1) {
 			t.Errorf("the move to a disk of %d bytes returned %v, expected success only for the larger", diskBytes, err)
 		}
+	}
+}
+
+func TestSlowHostGetsNoNewCopyOrRank(t *testing.T) {
+	h := newHarness(t, 5)
+	job := h.run(newSpec(8))
+	requestPlan := func(request *gangpb.PlanCheckpointRequest) *gangpb.CheckpointPlan {
+		request.Job = getFence(job)
+		plan, err := h.core.PlanCheckpoint(job.GetCoordinator(), request)
+		h.check(err)
+		return plan
+	}
+	slow := requestPlan(&gangpb.PlanCheckpointRequest{}).GetRankReplicas()[0]
+	if plan := requestPlan(&gangpb.PlanCheckpointRequest{SlowHosts: []string{slow}}); slices.Contains(plan.GetRankReplicas(), slow) {
+		t.Errorf("the replicas are %v, expected none on %s", plan.GetRankReplicas(), slow)
+	}
+	others := slices.DeleteFunc(slices.Collect(maps.Keys(h.agents)), func(name string) bool { return name == slow })
+	for expected, replacement := range map[string]*gangpb.ReplicaReplacement{"": {}, slow: {FormerHost: slow}} {
+		replacement.Writer, replacement.Rank, replacement.ExcludedHosts, replacement.IsOptional = job.FindRankHost(0), proto.Uint32(0), others, true
+		plan := requestPlan(&gangpb.PlanCheckpointRequest{Replacements: []*gangpb.ReplicaReplacement{replacement}})
+		if actual := plan.GetReplacements()[0]; actual != expected {
+			t.Errorf("the replacement with the former host %q is %q, expected %q", replacement.GetFormerHost(), actual, expected)
+		}
+	}
+	if hosts := listHosts(h.run(newSpec(8))); slices.Contains(hosts, slow) {
+		t.Errorf("the next job runs on %v, expected none of its ranks on %s", hosts, slow)
 	}
 }

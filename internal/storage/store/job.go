@@ -58,6 +58,8 @@ type job struct {
 	floor    Generation
 	// abandonedBelow is the highest bound that ReleaseRange has had.
 	abandonedBelow Generation
+	// servedPins are the pins that other stores have requested, and that are in progress.
+	servedPins map[*servedPin]bool
 	// version counts the changes to the pin record.
 	version  uint64
 	lineages map[uint64]*lineage
@@ -71,6 +73,7 @@ func newJob(store *Store, id string) *job {
 		store:              store,
 		id:                 id,
 		directory:          store.getPath(jobsDirectoryName, id),
+		servedPins:         map[*servedPin]bool{},
 		version:            1, // A predecessor's record may not have been synced.
 		lineages:           map[uint64]*lineage{},
 		retainedPageCounts: map[uint64]uint64{},
@@ -201,6 +204,7 @@ func (j *job) raiseFloor(floor Generation) error {
 
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.cancelServedPinsLocked(func(generation Generation) bool { return generation.isBelow(floor) })
 	for _, l := range j.lineages {
 		l.dropProvisionalUpToLocked(floor)
 		for _, r := range l.roots {

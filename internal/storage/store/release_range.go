@@ -71,6 +71,7 @@ func (j *job) unpinRangeLocked(after, before Generation, hasSpace bool) (images 
 	if isNewRange {
 		j.abandonedBelow = before
 	}
+	j.cancelServedPinsLocked(func(generation Generation) bool { return after.isBelow(generation) && generation.isBelow(before) })
 	// A range that ends with operation 0 has no cut of that incarnation.
 	keepsNewest := hasSpace && before.Operation > 0
 	for _, l := range j.lineages {

@@ -3,6 +3,10 @@ package store
 import (
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/storage/pacing"
+	"github.com/gang-cluster/gang/internal/storage/store/storepb"
 )
 
 func (h *testHost) isPinned(v version) bool {
@@ -58,5 +62,31 @@ func TestReleaseRangeKeepsTheStreamOfALaterGeneration(t *testing.T) {
 	_, err = streamed.Replicate(WithSentCounter(ctx, &sentBytes), startHost(t).address, Generation{1, 2})
 	if checkNoError(t, err); sentBytes.Load() < mebibyte {
 		t.Errorf("Replicate counted %d bytes for an empty store, expected at least %d", sentBytes.Load(), mebibyte)
+	}
+}
+
+func TestReleaseEndsThePinOfASilentSender(t *testing.T) {
+	for name, release := range map[string]func(*testHost) error{
+		"range": func(h *testHost) error { return h.ReleaseRange(testJob, Generation{1, 1}, Generation{2, 0}) },
+		"floor": func(h *testHost) error { return h.Release(testJob, Generation{2, 1}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			primary, replica := startHost(t), startHost(t)
+			image := primary.writeDense(t, mebibyte)
+			c, err := primary.pool.openConnection(t.Context(), replica.address, 0)
+			checkNoError(t, err)
+			defer c.close()
+			request := peer{image.lineage, replica.address}.newRequest(pacing.Save)
+			request.Operation = &storepb.Request_Pin{Pin: &storepb.Pin{Reference: image.GetReference(), Generation: encodeGeneration(Generation{1, 2})}}
+			checkNoError(t, c.send(request, nil))
+			c.timeout = 30 * time.Second
+			var response storepb.Response
+			for response.GetDemand() != nil || response.GetStatus() != storepb.Status_STATUS_STALE {
+				_, err = receiveFrame(c.reader, &response, nil)
+				if checkNoError(t, err); response.GetDemand() != nil {
+					checkNoError(t, release(replica))
+				}
+			}
+		})
 	}
 }

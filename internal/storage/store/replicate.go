@@ -97,6 +97,35 @@ func (i *Image) supplyDemand(ctx context.Context, transfer *pacing.Transfer, con
 	return nil
 }
 
+// servedPin ends when its generation is released. If its sender has died, it would otherwise wait for serverTimeout, and no
+// sweep frees any block of a lineage during a fetch.
+type servedPin struct {
+	generation Generation
+	cancel     context.CancelCauseFunc
+}
+
+func (j *job) beginServedPin(generation Generation) (ctx context.Context, end context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(j.store.ctx)
+	pin := &servedPin{generation, cancel}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.servedPins[pin] = true
+	return ctx, func() {
+		cancel(nil)
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		delete(j.servedPins, pin)
+	}
+}
+
+func (j *job) cancelServedPinsLocked(isReleased func(Generation) bool) {
+	for pin := range j.servedPins {
+		if isReleased(pin.generation) {
+			pin.cancel(fmt.Errorf("generation %v is released: %w", pin.generation, ErrStale))
+		}
+	}
+}
+
 // servePin serves Replicate. After a failure it closes the connection, on which results of demands
 // may still arrive.
 func (s *Store) servePin(c *connection, request *storepb.Request) error {
@@ -105,7 +134,8 @@ func (s *Store) servePin(c *connection, request *storepb.Request) error {
 		return c.send(encodeError(err), nil)
 	}
 	defer image.Close()
-	ctx, cancel := context.WithCancel(s.ctx)
+	generation := decodeGeneration(request.GetPin().GetGeneration())
+	ctx, cancel := image.lineage.job.beginServedPin(generation)
 	defer cancel()
 	supplier := &demandSource{lineage: image.lineage, control: c, cancel: cancel, results: map[uint64]chan struct{}{}}
 	supplier.missingBytes = image.GetSizeBytes() - min(image.GetSizeBytes(), image.lineage.measureDiskUse())
@@ -118,7 +148,10 @@ func (s *Store) servePin(c *connection, request *storepb.Request) error {
 	}
 	image.sources.sources = []source{supplier}
 
-	storeID, err := image.pin(ctx, decodeGeneration(request.GetPin().GetGeneration()), request.GetPin().GetIsProvisional())
+	storeID, err := image.pin(ctx, generation, request.GetPin().GetIsProvisional())
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrStale) {
+		err = cause
+	}
 	if err != nil && s.wasDiskFullRecently() {
 		// The sender turns to another store, and this disk needs the space of what it has streamed.
 		image.lineage.mu.Lock()
