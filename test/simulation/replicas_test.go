@@ -130,6 +130,8 @@ func (w *worker) addTransfers(report *workerpb.Report) {
 			for _, transfer := range second.images {
 				pending.SizeBytes += transfer.saved.SizeBytes
 				pending.TransferredBytes += transfer.countBytes(w.now)
+				sentBytes := transfer.countBytes(w.now) - transfer.earlierBytes
+				pending.SentBytes, pending.RemainingBytes = pending.SentBytes+sentBytes, pending.RemainingBytes+transfer.byteCount-sentBytes
 			}
 			if len(second.images) > 0 {
 				report.PendingCopies = append(report.PendingCopies, pending)

@@ -425,7 +425,7 @@ func TestRankMovesToAHolderOnlyWithRoomForItsChanges(t *testing.T) {
 }
 
 func TestSlowHostGetsNoNewCopyOrRank(t *testing.T) {
-	h := newHarness(t, 5)
+	h := newHarness(t, 8)
 	job := h.run(newSpec(8))
 	requestPlan := func(request *gangpb.PlanCheckpointRequest) *gangpb.CheckpointPlan {
 		request.Job = getFence(job)
