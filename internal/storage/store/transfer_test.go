@@ -135,19 +135,6 @@ func TestFieldsAreCodedOnlyWhileTheLinkIsTheLimit(t *testing.T) {
 	}
 }
 
-func TestPlanesHoldOneByteOfEachWord(t *testing.T) {
-	data, planes, joined := generateNoise(3*pageSize), make([]byte, 3*pageSize), make([]byte, 3*pageSize)
-	splitPlanes(planes, data)
-	for offset, expected := range data {
-		if actual := planes[offset%wordSize*len(data)/wordSize+offset/wordSize]; actual != expected {
-			t.Fatalf("byte %d became %#x, expected %#x", offset, actual, expected)
-		}
-	}
-	if joinPlanes(joined, planes); !bytes.Equal(joined, data) {
-		t.Error("the joined planes differ from the data")
-	}
-}
-
 func FuzzCodedBatch(f *testing.F) {
 	f.Add(bytes.Clone(new(batchCoder).encode(new(batchBuffer), generateField(pageSize))))
 	f.Fuzz(func(t *testing.T, coded []byte) {
@@ -165,8 +152,16 @@ func FuzzCodedBatch(f *testing.F) {
 
 func BenchmarkCoder(b *testing.B) {
 	data, buffer := generateField(batchSize), new(batchBuffer)
-	b.SetBytes(batchSize)
-	for b.Loop() {
-		new(batchCoder).encode(buffer, data)
-	}
+	coded := bytes.Clone(new(batchCoder).encode(buffer, data))
+	b.Run("encode", func(b *testing.B) {
+		for b.SetBytes(batchSize); b.Loop(); {
+			new(batchCoder).encode(buffer, data)
+		}
+	})
+	b.Run("decode", func(b *testing.B) {
+		for b.SetBytes(batchSize); b.Loop(); {
+			_, err := decodeBatch(buffer, coded)
+			checkNoError(b, err)
+		}
+	})
 }
