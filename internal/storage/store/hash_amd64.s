@@ -36,6 +36,7 @@ TEXT ·sumProducts(SB), NOSPLIT, $0-24
 	XORL AX, AX
 
 loop:
+	PREFETCHT0 4096(SI)(AX*1) // The next page usually follows. The CPU's own prefetcher stops at a page's end.
 	ACCUMULATE(0)
 	ACCUMULATE(32)
 	ADDQ $64, AX

@@ -1,8 +1,12 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestPageHashEqualsTheLibrarysGMAC(t *testing.T) {
@@ -32,5 +36,20 @@ func BenchmarkPageHashAndGMAC(b *testing.B) {
 				hash(page)
 			}
 		})
+	}
+}
+
+// BenchmarkHashOfUncachedPages reads its pages from memory, as a save does.
+func BenchmarkHashOfUncachedPages(b *testing.B) {
+	const length = 1024 * mebibyte
+	data, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	checkNoError(b, err)
+	defer func() { checkNoError(b, unix.Munmap(data)) }()
+	checkNoError(b, errors.Join(unix.Madvise(data, unix.MADV_HUGEPAGE), unix.Madvise(data, unix.MADV_POPULATE_WRITE)))
+	hasher := newBlockHasher(1)
+	for b.SetBytes(length); b.Loop(); {
+		for page := range slices.Chunk(data, pageSize) {
+			hasher.hashPage(page)
+		}
 	}
 }
