@@ -73,7 +73,7 @@ func (c *Client) FollowSavedLogs(ctx context.Context, idOrName string, options L
 
 // hasFinalState reports whether the job's checkpoint was taken after its ranks ended.
 func hasFinalState(job *gangpb.Job) bool {
-	return job.GetCheckpoint().GetLogs() != nil && len(job.GetCheckpoint().GetRanks()) == 0
+	return job.GetCheckpoint().IsOutput()
 }
 
 // logFollower prints the live logs of a job's incarnations, one after the other.

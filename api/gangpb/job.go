@@ -85,8 +85,9 @@ func (x *Checkpoint) IsDirectoryLost() bool {
 }
 
 // IsOutput reports whether the checkpoint is the final state of a job, from which no rank can run.
+// The input of a batch job that has ended without one may have that job's log.
 func (x *Checkpoint) IsOutput() bool {
-	return x.GetLogs() != nil && len(x.GetRanks()) == 0
+	return x.GetId() > 0 && x.GetLogs() != nil && len(x.GetRanks()) == 0
 }
 
 // DescribeUnsavedOutput tells the user what remains of a job that ends with this checkpoint because

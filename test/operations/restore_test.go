@@ -120,7 +120,7 @@ func TestRestoreOfAnOlderBackup(t *testing.T) {
 		program.finish(ctx, t, c, job.Name)
 	}
 
-	// The original managers still find every newer checkpoint.
+	// The original managers take over the jobs that have completed meanwhile.
 	replaceManagers(ctx, t, c, func(name string) {
 		testcluster.MustSucceed(t, os.Rename(filepath.Join(originalDirectory, name), filepath.Join(c.Directory, name)))
 	})
@@ -131,8 +131,9 @@ func TestRestoreOfAnOlderBackup(t *testing.T) {
 	program.finish(ctx, t, c, "unfetched")
 	for _, name := range []string{"advanced", "unfetched"} {
 		waitForRecordCopies(ctx, t, c, name, func(job *gangpb.Job) bool {
-			// The record of the undone restore has the Unix time as its incarnation.
-			return job.GetState() == gangpb.JobState_JOB_STATE_SUCCEEDED && job.GetIncarnation() < uint64(job.GetSubmitTime().GetSeconds())
+			// The run of the undone restore has the Unix time as its incarnation, and must not be repeated.
+			isFromRestore := job.GetIncarnation() >= uint64(job.GetSubmitTime().GetSeconds())
+			return job.GetState() == gangpb.JobState_JOB_STATE_SUCCEEDED && isFromRestore == (name == "advanced")
 		})
 	}
 

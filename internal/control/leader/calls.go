@@ -34,6 +34,8 @@ type CallResult struct {
 	Holder *gangpb.Holder
 	// Checkpoint is the reply to OverlayInput.
 	Checkpoint *gangpb.Checkpoint
+	// Log is the reply to SaveLog.
+	Log *gangpb.SavedImage
 	// Delivery is the reply to DeliverOutput.
 	Delivery *gangpb.DeliverOutputResponse
 }

@@ -85,7 +85,9 @@ type Core struct {
 	isRestorePending bool
 	// removedSinceRestore holds the IDs of jobs that this term removed while hosts must keep their data.
 	removedSinceRestore map[string]bool
-	random              *rand.ChaCha8
+	// foreignRecordHosts have records from restored managers that these have replaced again, and have not returned them yet.
+	foreignRecordHosts map[string]bool
+	random             *rand.ChaCha8
 
 	lastSession SessionID
 	detector    failureDetector
@@ -136,6 +138,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		clusterID:            snapshot.GetClusterId(),
 		isRestorePending:     snapshot.GetIsRestorePending(),
 		removedSinceRestore:  map[string]bool{},
+		foreignRecordHosts:   map[string]bool{},
 		random:               rand.NewChaCha8(seed),
 		termClock:            termClock{now: now, clock: liveness.NewClock(now)},
 		hostSet:              hostSet{hostsByName: map[string]*host{}},
@@ -229,6 +232,7 @@ func (c *Core) reconcile() {
 	c.warnOfDeadlines()
 	c.delivery.publishCheckpoints()
 	c.delivery.deliverOutputs()
+	c.saveBatchLogs()
 	c.repair.repairImages()
 	c.repair.verifyCopies()
 	c.drainHosts()

@@ -63,7 +63,8 @@ func (c *Core) holdsNeededCopy(h *host) bool {
 	isPlanned := func(j *job) bool {
 		return slices.Contains(j.listPlannedReplicas(), h.name) || j.cut != nil && slices.Contains(j.cutWriters, h.name)
 	}
-	return slices.ContainsFunc(c.jobs, isPlanned) || c.holdsImage(h, c.repair.needsRepair) || c.mayHaveNeededBlocks(h)
+	hasOnlyLog := func(j *job) bool { return c.findUnsavedLogHost(j) == h }
+	return slices.ContainsFunc(c.jobs, isPlanned) || slices.ContainsFunc(c.jobs, hasOnlyLog) || c.holdsImage(h, c.repair.needsRepair) || c.mayHaveNeededBlocks(h)
 }
 
 // mayHaveNeededBlocks reports whether a salvage may need the host: it is a source of one, or it has a

@@ -25,7 +25,9 @@ type job struct {
 	// saved is the record as of the last saveJob. It is shared and never modified.
 	saved   *statepb.JobRecord
 	savedAt time.Duration
-	runTime runTimeReading
+	// loadedVersion is that of the record with which this term began, or 0.
+	loadedVersion uint64
+	runTime       runTimeReading
 
 	progress   *gangpb.JobProgress
 	progressAt time.Duration
@@ -95,6 +97,7 @@ type job struct {
 	// task is the overlay of a queued job's input, or the delivery of an ended job's output.
 	task        hostTask
 	publication publicationTask
+	batchLog    batchLogTask
 }
 
 func (j *job) isBatch() bool  { return j.GetSpec().IsBatch() }
@@ -155,7 +158,7 @@ func (c *Core) addJob(record *statepb.JobRecord) *job {
 func (c *Core) loadJob(record *statepb.JobRecord) {
 	record.Version = getRecordVersion(record)
 	j := c.addJob(record)
-	j.release.version = record.GetVersion()
+	j.release.version, j.loadedVersion = record.GetVersion(), record.GetVersion()
 	c.publishJob(j, c.staleHosts)
 	if record.GetUsage() != nil {
 		j.usageTime = c.now.Add(-min(max(c.now.Sub(record.GetSaveTime().AsTime()), 0), maxUnsavedUsageTime))

@@ -147,7 +147,8 @@ func (c *Core) openReleaseGates() {
 
 // applyRecordReport takes the fields of a heartbeat that concern record copies.
 func (c *Core) applyRecordReport(h *host, report *gangpb.HostReport) {
-	if c.isRestorePending && report.GetHasReportedRecords() && !h.hasReportedRecords {
+	if c.expectsRecords() && report.GetHasReportedRecords() && !h.hasReportedRecords {
+		delete(c.foreignRecordHosts, h.name)
 		c.requestReconcile()
 	}
 	h.hasReportedRecords = report.GetHasReportedRecords()

@@ -85,7 +85,7 @@ func BuildRestoreChanges(backup *statepb.Backup, now time.Time) []*statepb.Chang
 	for _, event := range events.events {
 		changes = append(changes, &statepb.Change{Events: []*gangpb.Event{event}})
 	}
-	return append(changes, &statepb.Change{ClusterId: records.GetClusterId(), IsRestorePending: new(true), LastJobNumber: records.GetLastJobNumber() + countSkippedNumbers(now.Sub(backup.GetTime().AsTime()))})
+	return append(changes, &statepb.Change{ClusterId: records.GetClusterId(), IsRestorePending: new(true), RestoreTime: timestamppb.New(now), LastJobNumber: records.GetLastJobNumber() + countSkippedNumbers(now.Sub(backup.GetTime().AsTime()))})
 }
 
 func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {
@@ -146,10 +146,22 @@ func (c *Core) MayReportRecords() bool {
 
 // IsAwaitingRecords reports whether a restored job's record may soon be replaced, so that nothing may act on it or show it.
 func (c *Core) IsAwaitingRecords() bool {
-	return c.isRestorePending && slices.ContainsFunc(c.hosts, func(h *host) bool {
+	return c.expectsRecords() && slices.ContainsFunc(c.hosts, func(h *host) bool {
 		return !h.isDown() && !h.liveness.isConfirmed && c.uptime < restoreConnectTimeout ||
 			h.isReportingRecords() && c.uptime-h.connectedAt < restoreReportTimeout
 	})
+}
+
+// expectsRecords reports whether hosts may have newer records, because the managers were restored or a restore was undone.
+func (c *Core) expectsRecords() bool { return c.isRestorePending || len(c.foreignRecordHosts) > 0 }
+
+// findForeignRecords takes the versions in a host's first report of this term. Only other managers can have given it a higher one than the term began with.
+func (c *Core) findForeignRecords(name string, versions map[string]uint64) {
+	for id, version := range versions {
+		if j := c.jobsByID[id]; j != nil && version > j.loadedVersion {
+			c.foreignRecordHosts[name] = true
+		}
+	}
 }
 
 func (h *host) isReportingRecords() bool {

@@ -63,7 +63,11 @@ func (c *Core) mayBeRemoved(reported *statepb.JobRecord) bool {
 }
 
 // isOlderThan reports whether the job has committed nothing since a restore, and lacks changes that reported has.
+// It also holds if reported has a later commit, from a restore that was undone. That commit's files may have been written.
 func (j *job) isOlderThan(reported *statepb.JobRecord) bool {
+	if getCommitRestoredIncarnation(reported) > j.record.GetRestoredIncarnation() && compareCommits(reported, j.record) > 0 {
+		return true
+	}
 	generation := getNewestGeneration(j.Job)
 	isFromSameRestore := reported.GetRestoredIncarnation() == j.record.GetRestoredIncarnation()
 	return j.predatesRestore(generation) && !isFromSameRestore &&

@@ -114,7 +114,7 @@ func (c *Core) buildRetention(h *host, jobID string) *gangpb.Retention {
 		return retention
 	}
 	saved := j.saved.GetJob()
-	retention.IsRestored = j.predatesRestore(saved.GetCheckpoint().GetGeneration())
+	retention.IsRestored = j.predatesRestore(saved.GetCheckpoint().GetGeneration()) || c.foreignRecordHosts[h.name]
 	if slices.Contains(listRecordHolders(saved), h.name) {
 		retention.RecordVersion = j.saved.GetVersion()
 	}

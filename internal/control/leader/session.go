@@ -51,6 +51,9 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 	} else {
 		c.applyDescription(h, description)
 	}
+	if h.recordVersions == nil {
+		c.findForeignRecords(name, report.GetRecordVersions())
+	}
 	c.lastSession++
 	h.disk.clearStoredBytes()
 	h.recordVersions, h.failedRecordVersions, h.connectedAt = map[string]uint64{}, map[string]uint64{}, c.uptime

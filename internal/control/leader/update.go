@@ -163,6 +163,7 @@ func (c *Core) requeueJob(j *job) {
 	if j.GetCheckpoint().IsOutput() {
 		j.exchangeCheckpoints()
 	}
+	j.dropInputLog()
 	if j.resumesBeforeFailure(j.GetCause()) {
 		j.retainCheckpointAsOutput()
 		j.revertToPreFailureCheckpoint()

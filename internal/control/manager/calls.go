@@ -70,6 +70,8 @@ func (d *driver) invokeAgent(ctx context.Context, call leader.Call) (result lead
 		_, result.Err = agent.Migrate(ctx, request)
 	case *gangpb.OverlayInputRequest:
 		result.Checkpoint, result.Err = agent.OverlayInput(ctx, request)
+	case *gangpb.SaveLogRequest:
+		result.Log, result.Err = agent.SaveLog(ctx, request)
 	case *gangpb.DeliverOutputRequest:
 		result.Delivery, result.Err = agent.DeliverOutput(ctx, request)
 	default:

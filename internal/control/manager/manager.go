@@ -165,7 +165,7 @@ func (m *manager) campaign(ctx context.Context) error {
 	defer time.AfterFunc(followerReadyDelay, reportReady).Stop()
 	for {
 		err := m.lead(ctx, store, reportReady)
-		if ctx.Err() != nil || errors.Is(err, state.ErrStopped) || errors.Is(err, state.ErrUnreadable) {
+		if ctx.Err() != nil || errors.Is(err, state.ErrStopped) || errors.Is(err, state.ErrUnreadable) || errors.Is(err, errBackupConflict) {
 			return err
 		}
 		m.config.Logger.Warn("leadership ended", "error", err)
@@ -189,7 +189,8 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	if err != nil {
 		return err
 	}
-	isFirstTerm := !m.witness.GetRecord().GetIsConfirmed()
+	// An external etcd can return with old records while the managers run.
+	isFirstTerm := !m.witness.GetRecord().GetIsConfirmed() || len(m.config.EtcdEndpoints) > 0
 	if err := m.awaitRecordedHosts(snapshot); err != nil {
 		return err
 	}

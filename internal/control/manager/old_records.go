@@ -59,9 +59,6 @@ func (c *recordsCheck) observeReports(diskWitness *witness.Manager) error {
 
 // awaitRecordedHosts begins a term. Only hosts can tell whether all managers have old disks.
 func (m *manager) awaitRecordedHosts(snapshot *statepb.Snapshot) error {
-	if len(m.config.EtcdEndpoints) > 0 {
-		return nil
-	}
 	// A host that is down in the records knows no later ones, unless it has returned since. If all are down, some must have.
 	isAnyUp := slices.ContainsFunc(snapshot.GetHosts(), func(host *statepb.HostRecord) bool { return !host.GetDown() })
 	var names []string

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pki"
@@ -28,12 +29,16 @@ const (
 	exportChunkBytes = 1 << 20
 )
 
+var errBackupConflict = errors.New("cannot restore")
+
 // StageBackup makes a manager that starts in dataDirectory import contents, if it is the first to lead.
 func StageBackup(dataDirectory string, contents *statepb.Backup) error {
 	if _, err := os.Stat(filepath.Join(dataDirectory, etcdDirectoryName)); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s already holds a manager's records; move it away, or restore into another directory", dataDirectory), err)
 	}
-	return backup.WriteFile(filepath.Join(dataDirectory, stagedBackupName), contents)
+	staged := proto.CloneOf(contents)
+	staged.StageTime = timestamppb.Now()
+	return backup.WriteFile(filepath.Join(dataDirectory, stagedBackupName), staged)
 }
 
 // HasNoRecords reports whether dataDirectory is known to hold neither an etcd member nor a staged backup.
@@ -48,7 +53,7 @@ func HasNoRecords(dataDirectory string) bool {
 // loadRecords first imports the staged backup, if there is one and etcd holds no cluster.
 func (m *manager) loadRecords(term *state.Term) (*statepb.Snapshot, error) {
 	snapshot, err := term.Load()
-	if err != nil || snapshot.GetClusterId() != "" {
+	if err != nil || snapshot.GetClusterId() != "" && len(m.config.EtcdEndpoints) == 0 {
 		return snapshot, err
 	}
 	path := filepath.Join(m.config.DataDirectory, stagedBackupName)
@@ -59,6 +64,9 @@ func (m *manager) loadRecords(term *state.Term) (*statepb.Snapshot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", state.ErrUnreadable, err)
 	}
+	if snapshot.GetClusterId() != "" {
+		return snapshot, discardImportedBackup(path, staged, snapshot)
+	}
 	if err := term.Commit(leader.BuildRestoreChanges(staged, time.Now())); err != nil {
 		return nil, err
 	}
@@ -67,6 +75,15 @@ func (m *manager) loadRecords(term *state.Term) (*statepb.Snapshot, error) {
 		return nil, err
 	}
 	return term.Load()
+}
+
+// discardImportedBackup removes the staged backup at path if another manager has imported its own copy into the external etcd that has snapshot.
+func discardImportedBackup(path string, staged *statepb.Backup, snapshot *statepb.Snapshot) error {
+	if staged.GetStageTime().AsTime().After(snapshot.GetRestoreTime().AsTime()) {
+		return fmt.Errorf("%w: `gang restore` has staged a backup, but the external etcd still has records; "+
+			"to restore it, stop all managers and run `etcdctl del --prefix /gang/`; to keep those records, remove %s", errBackupConflict, path)
+	}
+	return os.Remove(path)
 }
 
 func (s *clusterService) ExportRecords(_ *emptypb.Empty, stream gangpb.Cluster_ExportRecordsServer) error {

@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
@@ -20,6 +21,7 @@ const (
 	lineageKey       = "/gang/lineage"
 	managersKey      = "/gang/managers"
 	outdatedKey      = "/gang/outdated"
+	writeCountKey    = "/gang/write-count"
 	electionPrefix   = "/gang/election"
 	recordPrefix     = "/gang/records/"
 	clusterKey       = recordPrefix + "cluster"
@@ -30,6 +32,7 @@ const (
 	limitPrefix      = recordPrefix + "limits/"
 	removalPrefix    = recordPrefix + "removals/"
 	restoreKey       = recordPrefix + "restore-pending"
+	restoreTimeKey   = recordPrefix + "restore-time"
 	revocationPrefix = recordPrefix + "revocations/"
 	tokenPrefix      = recordPrefix + "tokens/"
 	usagePrefix      = recordPrefix + "usage/"
@@ -71,6 +74,7 @@ func encodeChange(change *statepb.Change) ([]clientv3.Op, error) {
 	if number := change.GetLastJobNumber(); number != 0 {
 		writes = append(writes, clientv3.OpPut(jobNumberKey, strconv.FormatUint(number, 10)))
 	}
+	put(restoreTimeKey, change.GetRestoreTime())
 	put(hostPrefix+change.GetHost().GetDescription().GetName(), change.GetHost())
 	put(jobPrefix+change.GetJob().GetJob().GetId(), change.GetJob())
 	put(tokenPrefix+change.GetJoinToken().GetHash(), change.GetJoinToken())
@@ -120,6 +124,9 @@ func decodeRecord(snapshot *statepb.Snapshot, key string, value []byte) error {
 	case strings.HasPrefix(key, removalPrefix):
 		snapshot.RemovedJobIds = append(snapshot.RemovedJobIds, strings.TrimPrefix(key, removalPrefix))
 		return nil
+	case key == restoreTimeKey:
+		snapshot.RestoreTime = &timestamppb.Timestamp{}
+		record = snapshot.RestoreTime
 	case strings.HasPrefix(key, hostPrefix):
 		record = appendNew(&snapshot.Hosts)
 	case strings.HasPrefix(key, jobPrefix):

@@ -12,12 +12,14 @@
 //	lineage             random, fixed by the first term, and not part of a backup
 //	managers            gangpb.ManagerSet, once a manager has been added or removed; not part of a backup
 //	outdated            why the records are known to come from old disks; not part of a backup
+//	write-count         empty: only its version counts, and only in an external etcd
 //	records/version     formatVersion, in decimal
 //	records/cluster     the cluster's ID
 //	records/hosts/NAME  statepb.HostRecord
 //	records/jobs/ID     statepb.JobRecord
 //	records/removals/ID empty: the job was removed
 //	records/restore-pending "true" from a restore until it is finished
+//	records/restore-time when the records were imported from a backup
 //	records/revocations/HOLDER gangpb.Revocation
 //	records/tokens/HASH statepb.JoinToken
 //	records/events/SEQ  gangpb.Event, with SEQ in 16 hexadecimal digits
@@ -55,7 +57,7 @@ type Config struct {
 	ClientAddress string
 	// Endpoints selects an external etcd.
 	Endpoints []string
-	// Witness judges the embedded member's disk.
+	// Witness judges the embedded member's disk, or the records of an external etcd.
 	Witness *witness.Manager
 	Logger  *slog.Logger
 }
@@ -72,7 +74,7 @@ type backend interface {
 
 // Store is one manager's connection to etcd.
 type Store struct {
-	name    string
+	config  Config
 	backend backend
 }
 
@@ -86,7 +88,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{name: config.Name, backend: backend}, nil
+	return &Store{config: config, backend: backend}, nil
 }
 
 // Close stops the embedded member, which first hands its leadership to another.
@@ -103,14 +105,17 @@ func (s *Store) TransferLeadership() error {
 // that wraps ErrStopped is final; after any other, the caller may campaign again.
 func (s *Store) Campaign(ctx context.Context) (*Term, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	term := &Term{ctx: ctx, client: s.backend.getClient(), resign: func() { cancel(ErrNotLeader) }}
+	term := &Term{ctx: ctx, client: s.backend.getClient(), countsWrites: len(s.config.Endpoints) > 0, resign: func() { cancel(ErrNotLeader) }}
 	err := s.backend.awaitLeadership(ctx, term.resign)
 	if err == nil {
-		err = term.begin(s.name)
+		err = term.begin(s.config.Name)
+	}
+	if err == nil && term.countsWrites {
+		err = term.witnessWrites(s.config.Name, s.config.Witness, s.config.Logger)
 	}
 	if err != nil {
 		term.Resign()
-		return nil, fmt.Errorf("campaign as manager %s: %w", s.name, err)
+		return nil, fmt.Errorf("campaign as manager %s: %w", s.config.Name, err)
 	}
 	return term, nil
 }

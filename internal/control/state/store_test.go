@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pki"
@@ -115,15 +116,43 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	}
 }
 
-func TestExternalEtcdElectsOneLeaderAtATime(t *testing.T) {
+func startExternalEtcd(t *testing.T) Config {
 	server := embed.NewConfig()
 	server.Dir, server.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
 	server.ListenPeerUrls, server.ListenClientUrls = nil, []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	etcd, err := embed.StartEtcd(server)
 	check(t, err)
-	defer etcd.Close()
+	t.Cleanup(etcd.Close)
 	config := newConfig(t)
 	config.Endpoints = []string{"http://" + etcd.Clients[0].Addr().String()}
+	return config
+}
+
+func TestExternalEtcdWithFewerWritesIsOutdated(t *testing.T) {
+	store := openStore(t, startExternalEtcd(t))
+	defer store.Close()
+	term := beginTerm(t, store)
+	restoreTime := timestamppb.Now()
+	check(t, term.Commit([]*statepb.Change{{RestoreTime: restoreTime}}))
+	check(t, term.recordWriteCount(store.config.Witness))
+	term.Resign()
+	term = beginTerm(t, store)
+	snapshot, err := term.Load()
+	check(t, err)
+	if _, revision := term.GetInitialRevision(); revision != 1 || term.GetOutdatedReason() != "" || !proto.Equal(snapshot.GetRestoreTime(), restoreTime) {
+		t.Fatalf("the term begins at revision %d with %v and the reason %q, expected 1, the time of the restore and none", revision, snapshot, term.GetOutdatedReason())
+	}
+	term.Resign()
+	// The deletion raises etcd's own revision.
+	_, err = store.backend.getClient().Delete(t.Context(), writeCountKey)
+	check(t, err)
+	if beginTerm(t, store).GetOutdatedReason() == "" {
+		t.Error("records with fewer writes than the manager has seen are not outdated")
+	}
+}
+
+func TestExternalEtcdElectsOneLeaderAtATime(t *testing.T) {
+	config := startExternalEtcd(t)
 	first, second := openStore(t, config), openStore(t, config)
 	defer first.Close()
 	defer second.Close()

@@ -29,9 +29,12 @@ type Term struct {
 	resign func()
 	client *clientv3.Client
 	// revision is that of this term's write of the leader key.
-	revision       int64
-	lineage        string
-	outdatedReason *atomic.Pointer[string]
+	revision int64
+	// countsWrites is set for an external etcd. initialRevision is then the version of writeCountKey.
+	countsWrites    bool
+	initialRevision uint64
+	lineage         string
+	outdatedReason  *atomic.Pointer[string]
 	// splitCount is the number of records that the term has stored in parts.
 	splitCount uint64
 }
@@ -56,7 +59,7 @@ func (t *Term) begin(name string) error {
 		return err
 	}
 	t.revision = response.Header.Revision
-	if response, err = t.transact(clientv3.OpGet(lineageKey), clientv3.OpGet(outdatedKey)); err != nil {
+	if response, err = t.transact(clientv3.OpGet(lineageKey), clientv3.OpGet(outdatedKey), clientv3.OpGet(writeCountKey)); err != nil {
 		return err
 	}
 	getValue := func(index int) string {
@@ -67,12 +70,15 @@ func (t *Term) begin(name string) error {
 	}
 	t.lineage, t.outdatedReason = getValue(0), new(atomic.Pointer[string])
 	t.outdatedReason.Store(new(getValue(1)))
+	if t.initialRevision = uint64(t.revision - 1); t.countsWrites {
+		t.initialRevision = getVersion(response, 2)
+	}
 	return nil
 }
 
 // GetInitialRevision returns the newest revision from before the term, and the lineage in which it counts.
 func (t *Term) GetInitialRevision() (lineage string, revision uint64) {
-	return t.lineage, uint64(t.revision - 1)
+	return t.lineage, t.initialRevision
 }
 
 // MarkOutdated stores, for this and all later terms, why the records are known to lack earlier commits.
@@ -161,15 +167,22 @@ func (t *Term) Commit(changes []*statepb.Change) error {
 		}
 		for _, writes := range groups {
 			if !pending.hasRoom(writes) {
-				if _, err := t.transact(pending.writes...); err != nil {
-					return fmt.Errorf("store records: %w", err)
+				if err := t.storeWrites(pending.writes); err != nil {
+					return err
 				}
 				pending = transaction{}
 			}
 			pending.add(writes)
 		}
 	}
-	if _, err := t.transact(pending.writes...); err != nil {
+	return t.storeWrites(pending.writes)
+}
+
+func (t *Term) storeWrites(writes []clientv3.Op) error {
+	if t.countsWrites && len(writes) > 0 {
+		writes = append(writes, clientv3.OpPut(writeCountKey, ""))
+	}
+	if _, err := t.transact(writes...); err != nil {
 		return fmt.Errorf("store records: %w", err)
 	}
 	return nil

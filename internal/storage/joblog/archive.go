@@ -1,9 +1,21 @@
 package joblog
 
 import (
+	"bufio"
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/joblog/joblogpb"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
 const archivedLogName = "log"
@@ -27,6 +39,35 @@ func (a Archive) Add(jobID string, log *Log) error {
 // Read sends a job's log, or returns fs.ErrNotExist.
 func (a Archive) Read(jobID string, send SendFunc) error {
 	return ReadDirectory(filepath.Join(a.Directory, jobID, archivedLogName), send)
+}
+
+// WriteImage writes a job's log in the format of ReadImage, or returns fs.ErrNotExist. It omits a last record that a crash has left incomplete.
+func (a Archive) WriteImage(ctx context.Context, jobID string, writer sparse.Writer) error {
+	file, err := os.Open(filepath.Join(a.Directory, jobID, archivedLogName, recordsFileName))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var size uint64
+	for reader, record := bufio.NewReader(file), new(gangpb.LogRecord); err == nil; {
+		if err = protodelim.UnmarshalFrom(reader, record); err == nil {
+			size += uint64(protowire.SizeBytes(proto.Size(record)))
+		}
+	}
+	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		return err
+	}
+	buffer := make([]byte, copyChunkSize)
+	for offset := uint64(0); offset < size; offset += copyChunkSize {
+		chunk := buffer[:min(copyChunkSize, size-offset)]
+		if _, err := file.ReadAt(chunk, int64(offset)); err != nil {
+			return err
+		}
+		if err := writer.WriteAt(ctx, sparse.PadToPage(chunk), recordsRegion.Offset+offset); err != nil {
+			return err
+		}
+	}
+	return sparse.WriteMessage(ctx, writer, stateRegion, formatVersion, &joblogpb.State{RecordsSize: size})
 }
 
 // ListJobs returns the IDs of the jobs that have an entry.

@@ -3,12 +3,14 @@ package joblog
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/sparse/sparsetest"
 )
 
 func TestArchiveKeepsALogUntilItsCommitOrRemoval(t *testing.T) {
@@ -32,6 +34,20 @@ func TestArchiveKeepsALogUntilItsCommitOrRemoval(t *testing.T) {
 		if ids, err := archive.ListJobs(), archive.Read("j1", printTo(printer)); len(ids) > 0 || !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("after the %s, jobs are %v and Read returned %v, expected none and fs.ErrNotExist", name, ids, err)
 		}
+	}
+}
+
+func TestImageOfAnArchivedLogOmitsAnIncompleteRecord(t *testing.T) {
+	archive, log, writer := Archive{Directory: t.TempDir()}, openEmptyLog(t), sparsetest.NewWriter(nil)
+	expected := strings.Repeat("result\n", copyChunkSize/4)
+	err := errors.Join(archive.Add("j1", log), log.Append(&gangpb.LogRecord{Data: []byte(expected)}, true))
+	wholeSize := log.records.size
+	var stdout strings.Builder
+	printer := NewPrinter(PrinterConfig{Stdout: &stdout, Stderr: &stdout})
+	err = errors.Join(err, log.Append(&gangpb.LogRecord{Offset: uint64(len(expected)), Data: []byte("torn\n")}, true), os.Truncate(log.records.file.Name(), int64(wholeSize+3)),
+		archive.WriteImage(t.Context(), "j1", writer), ReadImage(t.Context(), writer.Finish(), printTo(printer)), printer.Flush())
+	if err != nil || stdout.String() != expected {
+		t.Errorf("the image has %d bytes of output (error: %v), expected %d", stdout.Len(), err, len(expected))
 	}
 }
 
