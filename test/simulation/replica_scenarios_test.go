@@ -30,7 +30,7 @@ func runReplicaScenario(t *testing.T, timeout time.Duration, injectFault func(s 
 		s.runUntil("a checkpoint", 2*wholeImageTime, func() bool { return j.committed.GetId() > 0 })
 
 		_, _, idle := s.getHosts()
-		// The job directory is confirmed at once, and a cut cannot commit once that copy is lost.
+		// The job directory is confirmed at once, so its writer would repeat its Save.
 		directoryReplica := j.committed.GetDirectory().GetHolders()[1].Host
 		index := slices.IndexFunc(j.committed.GetRanks(), func(saved *gangpb.SavedImage) bool {
 			return saved.Holders[1].Host != directoryReplica && slices.Contains(idle, s.hostsByName[saved.Holders[1].Host])
@@ -108,6 +108,20 @@ func TestOutageOfAWriterReplacesNoReplicaHost(t *testing.T) {
 		_, peers, _ := s.getHosts()
 		s.isolateHosts(12*time.Second, peers...)
 		return false
+	})
+}
+
+func TestHostThatDiesAfterItConfirmedACopyIsReplacedWithinTheCut(t *testing.T) {
+	runReplicaScenario(t, 4*wholeImageTime, func(s *scenario, replica *host) bool {
+		for _, h := range s.hosts {
+			// The other copies are not slow enough to be replaced, and outlast the detection of the crash.
+			h.receivedBytesPerSecond = h.bytesPerSecond / 2.5
+		}
+		replica.receivedBytesPerSecond = 0
+		s.beginSave()
+		s.runFor(wholeImageTime/2 - time.Second/2)
+		s.crashHost(replica, s.drawBool(0.5), 4*wholeImageTime)
+		return true
 	})
 }
 

@@ -106,11 +106,11 @@ func (c *Coordinator) runCommands(owner protocol, hosts []string, timeout time.D
 		case !c.isOpen(owner):
 		case failure != nil:
 			c.failOperation(owner, failure)
+		case current.step.isSave() && current.step.replicas.save != nil:
+			finished := current.step
+			current.step = nil
+			c.completeSave(owner, finished)
 		default:
-			if failure := current.step.replicas.findFailedHolder(answers); failure != nil {
-				c.abortForReplica(owner, failure)
-				return
-			}
 			current.step = nil
 			owner.completeStep(c, answers)
 		}

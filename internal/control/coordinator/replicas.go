@@ -33,7 +33,8 @@ type replica struct {
 	isRepeated bool
 
 	// pending is from the writer's newest report. It is nil if that did not list the copy, or preceded the choice of host.
-	pending *workerpb.PendingCopy
+	pending   *workerpb.PendingCopy
+	sizeBytes uint64
 	// progressTime dates the newest increase of transferredBytes.
 	transferredBytes uint64
 	progressTime     time.Time
@@ -52,8 +53,24 @@ type replacement struct {
 	formerHost string
 }
 
+func (r replacement) describeReason() string {
+	switch {
+	case r.failure != nil:
+		return r.failure.Message
+	case r.trial != nil:
+		return fmt.Sprintf("the transfer to host %s is slow", r.entry.host)
+	default:
+		return fmt.Sprintf("the transfer to host %s is no faster", r.entry.host)
+	}
+}
+
 // replicaTable is the one record of a running Save or Presave step's replica hosts.
 type replicaTable struct {
+	// save is nil in a presave.
+	save *workerpb.Save
+	// answers has the newest of each writer, after a step and its repetitionCount repetitions.
+	answers         map[string]*workerpb.Result
+	repetitionCount int
 	// entries is by index.
 	entries []*replica
 	// reported holds, by writer, the entries of its newest report.
@@ -68,15 +85,15 @@ type replicaTable struct {
 	reviewTime time.Time
 }
 
-func (c *Coordinator) newReplicaTable(plan *gangpb.CheckpointPlan, sequence uint64) *replicaTable {
+func (c *Coordinator) newReplicaTable(plan *gangpb.CheckpointPlan, command *workerpb.Command) *replicaTable {
 	maps.Copy(c.job.Addresses, plan.Addresses)
-	table := &replicaTable{reported: map[string][]*replica{}}
+	table := &replicaTable{save: command.GetSave(), reported: map[string][]*replica{}, answers: map[string]*workerpb.Result{}}
 	for index, host := range append(slices.Clip(plan.RankReplicas), plan.DirectoryReplica) {
 		writer := c.job.Coordinator
 		if index < len(plan.RankReplicas) {
 			writer = c.job.Ranks[index].Host
 		}
-		table.entries = append(table.entries, &replica{index: uint32(index), writer: writer, host: host, sequence: sequence})
+		table.entries = append(table.entries, &replica{index: uint32(index), writer: writer, host: host, sequence: command.Sequence})
 	}
 	return table
 }
@@ -112,7 +129,7 @@ func (c *Coordinator) observeCopies(current *operation, writer string, copies []
 			continue
 		}
 		// After a local save, the rank may have left the writer.
-		entry.writer, entry.pending, reported = writer, pending, append(reported, entry)
+		entry.writer, entry.pending, entry.sizeBytes, reported = writer, pending, pending.SizeBytes, append(reported, entry)
 		if pending.TransferredBytes > entry.transferredBytes {
 			entry.transferredBytes, entry.progressTime = pending.TransferredBytes, c.now
 		}
@@ -157,7 +174,7 @@ func (c *Coordinator) reviewReplicas(owner protocol) {
 				entry.isRepeated = true
 				c.redirect(owner.getOperation(), []*replica{entry})
 			case len(entry.formerHosts) >= maxReplacementCount:
-				c.abortForReplica(owner, failure)
+				c.abortForReplica(owner, table, failure)
 				return
 			default:
 				failed = append(failed, replacement{entry: entry, failure: failure})
@@ -171,18 +188,21 @@ func (c *Coordinator) reviewReplicas(owner protocol) {
 	}
 }
 
+func (t *replicaTable) describeReplacement(entry *replica) *gangpb.ReplicaReplacement {
+	image := &gangpb.ReplicaReplacement{Writer: entry.writer, SizeBytes: entry.sizeBytes, ExcludedHosts: append(slices.Clone(entry.formerHosts), entry.host)}
+	if !t.isDirectory(entry) {
+		image.Rank = &entry.index
+	}
+	return image
+}
+
 func (c *Coordinator) requestReplacements(owner protocol, replacements []replacement, avoidHosts []string) {
 	current, request := owner.getOperation().step, c.newPlanRequest()
 	table := current.replicas
 	failures := slices.Clone(table.failures)
 	for _, r := range replacements {
-		image := &gangpb.ReplicaReplacement{
-			Writer: r.entry.writer, SizeBytes: r.entry.pending.SizeBytes, ExcludedHosts: append(slices.Clone(r.entry.formerHosts), r.entry.host),
-			IsOptional: r.failure == nil, FormerHost: r.formerHost,
-		}
-		if !table.isDirectory(r.entry) {
-			image.Rank = &r.entry.index
-		}
+		image := table.describeReplacement(r.entry)
+		image.IsOptional, image.FormerHost = r.failure == nil, r.formerHost
 		if r.failure != nil && r.entry.trial != nil {
 			image.FormerHost = r.entry.trial.host
 		}
@@ -221,7 +241,7 @@ func (c *Coordinator) applyReplacements(owner protocol, replacements []replaceme
 		case entry.pending == nil || current.results[current.indexes[entry.writer]] != nil:
 			continue
 		case host != "":
-			c.emitRedirection(table, r, host)
+			c.emitRedirection(table, entry, host, r.describeReason())
 			entry.formerHosts = append(slices.DeleteFunc(entry.formerHosts, func(former string) bool { return former == host }), entry.host)
 			entry.host, entry.isRepeated, entry.trial = host, false, r.trial
 			c.job.Addresses[host] = plan.Addresses[host]
@@ -235,7 +255,7 @@ func (c *Coordinator) applyReplacements(owner protocol, replacements []replaceme
 			// A full store frees its provisional images and its garbage.
 			entry.isRepeated = true
 		default:
-			c.abortForReplica(owner, r.failure)
+			c.abortForReplica(owner, table, r.failure)
 			return
 		}
 		redirected = append(redirected, entry)
@@ -243,16 +263,10 @@ func (c *Coordinator) applyReplacements(owner protocol, replacements []replaceme
 	c.redirect(owner.getOperation(), redirected)
 }
 
-func (c *Coordinator) emitRedirection(table *replicaTable, r replacement, host string) {
-	entry := r.entry
-	image, reason := gangpb.FormatRankImage(int(entry.index)), fmt.Sprintf("the transfer to host %s is slow", entry.host)
+func (c *Coordinator) emitRedirection(table *replicaTable, entry *replica, host, reason string) {
+	image := gangpb.FormatRankImage(int(entry.index))
 	if table.isDirectory(entry) {
 		image = "the job directory"
-	}
-	if r.failure != nil {
-		reason = r.failure.Message
-	} else if r.formerHost != "" {
-		reason = fmt.Sprintf("the transfer to host %s is no faster", entry.host)
 	}
 	c.emit(c.newCutEvent(gangpb.EventSaveRedirected, entry.writer, fmt.Sprintf("sends %s from host %s to host %s instead: %s", image, entry.writer, host, reason)))
 }
@@ -284,35 +298,9 @@ func (c *Coordinator) sendRedirect(current *operation, entries []*replica) (sequ
 	return command.Sequence
 }
 
-// findFailedHolder returns the failure of a replaced host that had confirmed another image of answers before, and may have lost it.
-// A full disk loses nothing. It returns nil if t is nil.
-func (t *replicaTable) findFailedHolder(answers results) *workerpb.Failure {
-	if t == nil || len(t.failures) == 0 {
-		return nil
-	}
-	isReplica := map[string]bool{}
-	for _, answer := range answers {
-		images := []*gangpb.SavedImage{answer.Directory, answer.Logs, answer.HostFiles, answer.DirectoryVolume}
-		for _, image := range answer.Images {
-			images = append(images, image.Image)
-		}
-		for _, image := range images {
-			if holders := image.GetHolders(); len(holders) > 1 {
-				isReplica[holders[1].Host] = true
-			}
-		}
-	}
-	for _, failure := range t.failures {
-		if isReplica[failure.Host] && failure.Cause.GetKind() != gangpb.CauseDiskFull {
-			return failure
-		}
-	}
-	return nil
-}
-
 // abortForReplica ends an operation whose images cannot all get a second host. The next avoids all that have failed in it.
-func (c *Coordinator) abortForReplica(owner protocol, failure *workerpb.Failure) {
-	for _, earlier := range owner.getOperation().step.replicas.failures {
+func (c *Coordinator) abortForReplica(owner protocol, table *replicaTable, failure *workerpb.Failure) {
+	for _, earlier := range table.failures {
 		c.recordFailedReplica(earlier)
 	}
 	c.failOperation(owner, failure)

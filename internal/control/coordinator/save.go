@@ -56,7 +56,7 @@ func (c *Coordinator) runSave(owner protocol, hosts []string, plan *gangpb.Check
 func (c *Coordinator) runSaveStep(owner protocol, hosts []string, plan *gangpb.CheckpointPlan, command *workerpb.Command) {
 	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
 	c.runStep(owner, hosts, timeout, command)
-	owner.getOperation().step.replicas = c.newReplicaTable(plan, command.Sequence)
+	owner.getOperation().step.replicas = c.newReplicaTable(plan, command)
 }
 
 // handleStalledSave follows the timeout of a Save step. The disk that hangs may be the replica's or the

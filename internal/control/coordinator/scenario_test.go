@@ -39,13 +39,12 @@ import (
 //	answer no-replacement                     the leader has no other replica host
 //	advance DURATION full=(X) | dead=(X)      the hosts that send to X report that its disk is full, or that it is silent
 //	advance DURATION deaf=(a)                 Redirect commands to these hosts are lost
-//	advance DURATION slow-ranks=(0)           the images of these ranks advance at a tenth of the rate; those of saved-ranks=(1) are finished
+//	advance DURATION saved-ranks=(1)          the images of these ranks are finished
 //	advance DURATION large=(a)                these hosts report ranks that need prestaging
 //	advance DURATION overflowing=(a)          these hosts report too little staging memory
 //	advance DURATION growing=(a)              the ranks on these hosts fill 1 GB of memory a second
 //	advance DURATION filling=(a)              the same, but their memory starts at 0 and grows only during this command
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
-//	advance DURATION transferring=(a) slow=(b) the save of a slow host advances at a tenth of the rate
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
 //	advance DURATION unreachable=(a,b)        the same, while the first host reports that it cannot reach the second
 //	advance DURATION waiting=(a) finished=(b) the ranks on these hosts have these wait states, and the others complete calls
@@ -126,8 +125,6 @@ func (s *scenario) listPendingCopies(t *testing.T, data *datadriven.TestData, ho
 			pending.Failure.IsReplicaDiskFault = true
 		case isListed("dead", state.host):
 			pending.Failure = stepfailure.NewForLink(host, state.host, errors.New("no answer"))
-		case isListed("slow", host) || isListed("slow-ranks", fmt.Sprint(rank)):
-			state.transferredBytes += tickBytes / 10
 		case isListed("transferring", host):
 			state.transferredBytes += tickBytes
 		}
@@ -270,8 +267,6 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 				}
 				if slices.Contains(transferring, host) {
 					report.TransferredBytes = uint64(s.now.UnixMilli())
-				} else if slices.Contains(getArgument[[]string](t, data, "slow"), host) {
-					report.TransferredBytes = uint64(s.now.UnixMilli()) / 10
 				}
 				report.PendingCopies = s.listPendingCopies(t, data, host)
 				s.apply(coordinator.HostReport{Host: host, Report: report})
@@ -343,7 +338,7 @@ func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
 		plan := &gangpb.CheckpointPlan{Delay: durationpb.New(message.Deadline.AsDuration() - message.ExpectedDuration.AsDuration())}
 		plan.Addresses = map[string]*gangpb.HostAddress{}
 		for _, image := range message.Replacements {
-			plan.Replacements = append(plan.Replacements, "other-"+image.ExcludedHosts[len(image.ExcludedHosts)-1])
+			plan.Replacements = append(plan.Replacements, cmp.Or(image.FormerHost, "other-"+image.ExcludedHosts[len(image.ExcludedHosts)-1]))
 		}
 		for rank, host := range s.hosts {
 			replica := "replica-of-" + host
@@ -407,17 +402,25 @@ func (s *scenario) perform(effects coordinator.Effects) {
 		s.linkProbes = append(s.linkProbes, request)
 		return true
 	})
-	s.lines = append(s.lines, formatRequests(effects.Requests)...)
+	s.lines = append(s.lines, formatRequests(slices.DeleteFunc(slices.Clone(effects.Requests), isHolderCheck))...)
 	for _, request := range effects.Requests {
 		if command, isCommand := request.Message.(*workerpb.Command); isCommand {
 			s.trackCopies(request.Host, command)
 		}
-		if isAwaited(request.Message) {
+		if isAwaited(request.Message) && !isHolderCheck(request) {
 			s.pending = append(s.pending, request)
 		} else {
 			defer s.apply(coordinator.Reply{RequestID: request.ID, Message: s.buildSuccess(request)})
 		}
 	}
+}
+
+// isHolderCheck reports whether request only asks if the replica hosts of a long save are still up. The scripts omit it.
+func isHolderCheck(request coordinator.Request) bool {
+	plan, _ := request.Message.(*gangpb.PlanCheckpointRequest)
+	return len(plan.GetReplacements()) > 0 && len(plan.SlowHosts) == 0 && !slices.ContainsFunc(plan.Replacements, func(image *gangpb.ReplicaReplacement) bool {
+		return !slices.Contains(image.ExcludedHosts[len(image.ExcludedHosts)-1:], image.FormerHost)
+	})
 }
 
 // isAwaited reports whether an operation waits for the answer to message.

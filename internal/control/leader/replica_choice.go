@@ -107,15 +107,16 @@ func (c *Core) replaceReplicas(j *job, request *gangpb.PlanCheckpointRequest) *g
 		}
 		// The image of a presave lacks the memory that keeps changing.
 		choice.Size.Bytes = max(choice.Size.Bytes, clampBytes(replacement.GetSizeBytes()))
-		if former := c.hostsByName[replacement.GetFormerHost()]; former != nil && !former.isUnresponsive() && !former.isDown() && former.name != writer {
-			choice.RequiredHost = former.name
-		} else if replacement.GetIsOptional() {
-			if replacement.GetFormerHost() != "" {
-				continue
-			}
+		if replacement.GetIsOptional() {
 			choice.MinFit, choice.ExcludedHosts = scheduler.FitsLaterCuts, append(choice.ExcludedHosts, slowHosts...)
 		}
-		if selected := cluster.SelectReplica(choice); selected != nil {
+		var selected *scheduler.Host
+		if former := c.hostsByName[replacement.GetFormerHost()]; former != nil && !former.isAbsent() && former.name != writer {
+			selected = cluster.FindHost(former.name)
+		} else if replacement.GetFormerHost() == "" || !replacement.GetIsOptional() {
+			selected = cluster.SelectReplica(choice)
+		}
+		if selected != nil {
 			if plan.Replacements[position] = selected.Name; index >= 0 {
 				replicas[index] = selected.Name
 			}

@@ -107,6 +107,7 @@ func (j *job) saveImages(current *operation, command *workerpb.Command, result *
 		return j.writeRankImages(current)
 	}
 	saver := j.newSaver(current, command.Sequence, step.Plan, step.ReplicaTimeout.AsDuration(), result)
+	saver.keepsImages = true
 	for index, series := range current.series {
 		write := saver.newWriteFunc(series.images)
 		if series.isWritten {

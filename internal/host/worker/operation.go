@@ -54,6 +54,8 @@ type operation struct {
 	mu sync.Mutex
 	// arriving are ranks that are loaded here but not placed here yet.
 	arriving map[int]*member
+	// writtenImages holds, by name, what a Save has written, which a repeated one only pins again.
+	writtenImages map[string]writtenImage
 	// cleanups are called when the operation is over, before moving ranks resume or are killed.
 	cleanups []func()
 }
@@ -81,7 +83,7 @@ func (s *rankSeries) describeImage(image *gangpb.SavedImage) *workerpb.RankImage
 
 func newOperation(ctx context.Context, number uint64) *operation {
 	ctx, cancel := context.WithCancel(ctx)
-	return &operation{number: number, lifetime: ctx, cancel: cancel, series: map[int]*rankSeries{}, arriving: map[int]*member{}}
+	return &operation{number: number, lifetime: ctx, cancel: cancel, series: map[int]*rankSeries{}, arriving: map[int]*member{}, writtenImages: map[string]writtenImage{}}
 }
 
 // isCut applies from BeginCapture on.
@@ -119,6 +121,9 @@ func (o *operation) release() {
 		cleanUp()
 	}
 	o.releaseSeries()
+	for _, written := range o.writtenImages {
+		written.image.Close()
+	}
 	if o.rescueStore != nil {
 		o.releaseRescueStore()
 	}

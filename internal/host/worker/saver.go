@@ -24,6 +24,8 @@ type saver struct {
 	ctx      context.Context
 
 	replicaTimeout time.Duration
+	// keepsImages is set if the step may be repeated with other replica hosts.
+	keepsImages bool
 	// pin is Config.pinOnTwoHosts, except in a presave.
 	pin func(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error)
 }
@@ -59,11 +61,34 @@ func (s *saver) newWriteFunc(images *imageSeries) writeImageFunc {
 // writeImageFunc returns a handle of a new image, and the bytes that it added.
 type writeImageFunc func(ctx context.Context, replicaAddress string) (*store.Image, uint64, error)
 
+type writtenImage struct {
+	image       *store.Image
+	storedBytes uint64
+}
+
+// writeOnce returns a function that calls write only if the operation has no image of that name yet.
+func (o *operation) writeOnce(name string, write writeImageFunc) writeImageFunc {
+	return func(ctx context.Context, replicaAddress string) (image *store.Image, storedBytes uint64, err error) {
+		var written writtenImage
+		if o.update(func() { written = o.writtenImages[name] }); written.image == nil {
+			if written.image, written.storedBytes, err = write(ctx, replicaAddress); err != nil {
+				return nil, 0, err
+			}
+			o.update(func() { o.writtenImages[name] = written })
+		}
+		image, err = written.image.Reopen()
+		return image, written.storedBytes, err
+	}
+}
+
 // recordImageFunc gets an image that both hosts have, and the second of them.
 type recordImageFunc func(*gangpb.SavedImage, replicaHost)
 
 // startImage writes and pins the next image of images in the background, and then calls record. index is that of workerpb.PendingCopy.
 func (s *saver) startImage(name string, index int, images *imageSeries, write writeImageFunc, record recordImageFunc) {
+	if s.keepsImages {
+		write = s.current.writeOnce(name, write)
+	}
 	s.tasks.Go(func() error {
 		if err := s.saveImage(name, index, images, write, record); err != nil {
 			return fmt.Errorf("save %s: %w", name, classifyStoreError(err))

@@ -1,0 +1,149 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+// A replica host that fails after it has confirmed a copy may have lost it, so no commit names that host. The copy's writer has
+// answered by then. It gets the Save again, with another replica host, and sends only what that host lacks.
+
+const (
+	// maxSaveRepetitionCount bounds those steps in one operation.
+	maxSaveRepetitionCount = 3
+	// minCheckedSaveTime is the duration from which a save is worth a question to the leader. A shorter one is repeated if its commit is refused.
+	minCheckedSaveTime = time.Second
+)
+
+// listSecondHolders returns the replica hosts that answer names.
+func listSecondHolders(answer *workerpb.Result) (hosts []string) {
+	images := []*gangpb.SavedImage{answer.Directory, answer.Logs, answer.HostFiles, answer.DirectoryVolume}
+	for _, image := range answer.Images {
+		images = append(images, image.Image)
+	}
+	for _, image := range images {
+		if holders := image.GetHolders(); len(holders) > 1 {
+			hosts = append(hosts, holders[1].Host)
+		}
+	}
+	return hosts
+}
+
+// findLoss returns the failure for which host was replaced, or nil. A full disk loses nothing.
+func (t *replicaTable) findLoss(host string) *workerpb.Failure {
+	for _, failure := range t.failures {
+		if failure.Host == host && failure.Cause.GetKind() != gangpb.CauseDiskFull {
+			return failure
+		}
+	}
+	return nil
+}
+
+// findLostHolder returns the failure of a replaced host that answers name, or nil.
+func (t *replicaTable) findLostHolder(answers results) *workerpb.Failure {
+	for _, answer := range answers {
+		for _, host := range listSecondHolders(answer) {
+			if failure := t.findLoss(host); failure != nil {
+				return failure
+			}
+		}
+	}
+	return nil
+}
+
+// recordHolders makes the entries name the stores that have confirmed the images of answer. A Redirect may have come too late.
+func (t *replicaTable) recordHolders(answer *workerpb.Result) (entries []*replica) {
+	record := func(entry *replica, image *gangpb.SavedImage) {
+		if holders := image.GetHolders(); len(holders) > 1 {
+			entry.writer, entry.host, entry.sizeBytes, entries = holders[0].Host, holders[1].Host, image.SizeBytes, append(entries, entry)
+		}
+	}
+	for _, image := range answer.Images {
+		if int(image.Rank) < len(t.entries)-1 {
+			record(t.entries[image.Rank], image.Image)
+		}
+	}
+	record(t.entries[len(t.entries)-1], answer.Directory)
+	return entries
+}
+
+// completeSave follows the last answer to a Save step. Only the leader knows about the replica hosts that have no rank of the job.
+func (c *Coordinator) completeSave(owner protocol, current *step) {
+	table := current.replicas
+	for index, host := range current.hosts {
+		table.answers[host] = current.results[index]
+	}
+	var answers results
+	for _, host := range slices.Sorted(maps.Keys(table.answers)) {
+		answers = append(answers, table.answers[host])
+	}
+	isLong := c.now.Sub(current.startTime) >= minCheckedSaveTime
+	var doubtful []*replica
+	for _, answer := range answers {
+		for _, entry := range table.recordHolders(answer) {
+			if table.findLoss(entry.host) != nil || isLong && c.hosts[entry.host] == nil {
+				doubtful = append(doubtful, entry)
+			}
+		}
+	}
+	if len(doubtful) == 0 || table.repetitionCount >= maxSaveRepetitionCount {
+		c.repeatOrEndSave(owner, table, answers, nil)
+		return
+	}
+	request := c.newPlanRequest()
+	for _, entry := range doubtful {
+		image := table.describeReplacement(entry)
+		if table.findLoss(entry.host) == nil {
+			image.FormerHost = entry.host
+		}
+		request.Replacements = append(request.Replacements, image)
+	}
+	for _, failure := range table.failures {
+		request.AvoidHosts = append(request.AvoidHosts, failure.Host)
+	}
+	c.callLeader(request, func(reply Reply) {
+		if !c.isOpen(owner) {
+			return
+		}
+		plan, _ := reply.Message.(*gangpb.CheckpointPlan)
+		var writers []string
+		for position, host := range plan.GetReplacements() {
+			if entry := doubtful[position]; host != "" && host != entry.host {
+				c.emitRedirection(table, entry, host, "host "+entry.host+" has failed since it confirmed the copy")
+				c.job.Addresses[host] = plan.Addresses[host]
+				entry.formerHosts, entry.host, writers = append(entry.formerHosts, entry.host), host, append(writers, entry.writer)
+			}
+		}
+		c.repeatOrEndSave(owner, table, answers, slices.Compact(slices.Sorted(slices.Values(writers))))
+	})
+}
+
+// repeatOrEndSave ends the save with answers if writers is empty.
+func (c *Coordinator) repeatOrEndSave(owner protocol, table *replicaTable, answers results, writers []string) {
+	if len(writers) == 0 {
+		if failure := table.findLostHolder(answers); failure != nil {
+			c.abortForReplica(owner, table, failure)
+		} else {
+			owner.completeStep(c, answers)
+		}
+		return
+	}
+	save, hosts := proto.CloneOf(table.save), table.listHosts()
+	save.Plan = &gangpb.CheckpointPlan{RankReplicas: hosts[:len(hosts)-1], DirectoryReplica: hosts[len(hosts)-1], Addresses: map[string]*gangpb.HostAddress{}}
+	for _, host := range hosts {
+		save.Plan.Addresses[host] = c.job.Addresses[host]
+	}
+	save.RankHosts = nil // Ranks may have left their writers.
+	c.runSaveStep(owner, writers, save.Plan, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}})
+	repeated := owner.getOperation().step.replicas
+	repeated.answers, repeated.failures, repeated.repetitionCount = table.answers, table.failures, table.repetitionCount+1
+	for index, entry := range repeated.entries {
+		entry.writer, entry.formerHosts = table.entries[index].writer, table.entries[index].formerHosts
+	}
+}
