@@ -1,7 +1,8 @@
-// Usage: model stencil|hot MEBIBYTES STEP_COUNT
+// Usage: model stencil|constant|hot MEBIBYTES STEP_COUNT
 //
-// stencil  A Jacobi iteration that reads one half of the memory and writes the other, with a halo exchange and no collective.
-// hot      Updates the first eighth of the memory from a rotating part of the rest, with a halo exchange and an Allreduce.
+// stencil   A Jacobi iteration that reads one half of the memory and writes the other, with a halo exchange and no collective.
+// constant  The same for a field that is constant but for its first eighth, so most pages are rewritten with equal values.
+// hot       Updates the first eighth of the memory from a rotating part of the rest, with a halo exchange and an Allreduce.
 //
 // At its end, each rank prints its digest, and for each step: the end time, the time of its computation, and its page faults.
 #include <mpi.h>
@@ -53,14 +54,14 @@ int main(int argument_count, char **arguments) {
 	MPI_Init(&argument_count, &arguments);
 	MPI_Comm_rank(MPI_COMM_WORLD, &rank);
 	MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
-	int is_stencil = strcmp(arguments[1], "stencil") == 0, step_count = atoi(arguments[3]);
+	int is_constant = strcmp(arguments[1], "constant") == 0, is_stencil = strcmp(arguments[1], "hot") != 0, step_count = atoi(arguments[3]);
 	size_t length = (size_t)atoi(arguments[2]) * (1 << 20) / sizeof(double), part_length = length / (is_stencil ? 2 : HOT_SHARE_DIVISOR);
 	double *memory = malloc(length * sizeof(double));
 	struct step *steps = calloc(step_count, sizeof *steps);
 	uint64_t state = rank + 1;
 	for (size_t index = 0; index < length; index++) {
 		state = state * 6364136223846793005u + 1442695040888963407u;
-		memory[index] = 1 + (state >> 11) * 0x1p-53;
+		memory[index] = is_constant && index % part_length >= part_length / HOT_SHARE_DIVISOR ? 1 : 1 + (state >> 11) * 0x1p-53;
 	}
 	MPI_Barrier(MPI_COMM_WORLD);
 	for (int index = 0; index < step_count; index++) {
