@@ -8,6 +8,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/base/cadence"
 	"github.com/gang-cluster/gang/internal/base/proctree"
+	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 )
 
@@ -24,9 +25,9 @@ const (
 )
 
 // collapseHugePages reports false if it should be repeated soon. It ignores other errors: small pages only make captures slower.
-func (r *Rank) collapseHugePages(ctx context.Context, rootPID int) (isFinished bool) {
+func (r *Rank) collapseHugePages(ctx context.Context, rootPID int, collapse func(*vm.VM, context.Context, int) error) (isFinished bool) {
 	for _, pid := range proctree.ListTree(rootPID) {
-		if ctx.Err() != nil || errors.Is(r.getMachine().CollapseHugePages(ctx, pid), memory.ErrCopyInProgress) {
+		if ctx.Err() != nil || errors.Is(collapse(r.getMachine(), ctx, pid), memory.ErrCopyInProgress) {
 			return false
 		}
 	}
@@ -43,9 +44,9 @@ func (r *Rank) EndMigration() {
 // prepareForCaptures keeps work out of the pauses, until the rank has ended.
 //
 // It keeps as much staging memory resident as the host's ranks use. It collapses the rank's memory into
-// huge pages when the rank has stopped growing. It repeats that, for the pages that write protection
-// has split, whenever the number of checkpoints has doubled or, after a checkpoint, minCollapseInterval
-// has passed, which bounds the waste on short-lived memory.
+// huge pages when the rank has stopped growing. It repeats that whenever the number of checkpoints has doubled
+// or, after a checkpoint, minCollapseInterval has passed, which bounds the waste on short-lived memory. In between, it
+// restores the huge pages that write protection has split.
 func (r *Rank) prepareForCaptures(m *member, pid int) {
 	host := r.group.host
 	var peakBytes, collapsedBytes, collapsedCount uint64
@@ -74,9 +75,11 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 			interval = minMemoryInterval / 2
 		} else if peakBytes >= max(minCollapsedBytes, collapsedBytes+minGrowthBytes) || collapsedBytes > 0 && isCollapseDue {
 			ctx, startTime := r.collapses.getContext(r.ctx), time.Now()
-			if r.collapseHugePages(ctx, pid) {
+			if r.collapseHugePages(ctx, pid, (*vm.VM).CollapseHugePages) {
 				collapsedBytes, collapsedCount, collapseTime = peakBytes, checkpointCount, startTime
 			}
+		} else if collapsedBytes > 0 {
+			r.collapseHugePages(r.collapses.getContext(r.ctx), pid, (*vm.VM).CollapseRewrittenChunks)
 		}
 		select {
 		case <-cadence.After(interval):

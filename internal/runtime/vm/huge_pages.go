@@ -32,6 +32,18 @@ func (vm *VM) CollapseHugePages(ctx context.Context, pid int) error {
 	return tracked.tracker.CollapseStableChunks(ctx, vm.config.FreedRanges.Overlaps, freeze)
 }
 
+// CollapseRewrittenChunks restores the huge pages of the process with host PID pid that write protection has split. It is
+// cheap if there are none, and does not stop the VM.
+func (vm *VM) CollapseRewrittenChunks(ctx context.Context, pid int) error {
+	vm.captureMu.Lock()
+	tracked := vm.findTrackedProcess(pid)
+	vm.captureMu.Unlock()
+	if tracked == nil {
+		return nil
+	}
+	return tracked.tracker.CollapseRewrittenChunks(ctx, vm.config.FreedRanges.Overlaps)
+}
+
 // findTrackerForCollapse may return nil.
 func (vm *VM) findTrackerForCollapse(ctx context.Context, pid int) *trackedProcess {
 	vm.captureMu.Lock()

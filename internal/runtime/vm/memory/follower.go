@@ -221,7 +221,7 @@ func (t *Tracker) protectForDelivery(series Series, source *feed, pages pageSet)
 	pages = pages.intersect(t.registered)
 	t.markChangedLocked(pages)
 	t.prestaged.releaseOverlappingBlocks(pages) // Their copies are outdated, and would count as delivered again.
-	if _, err := space.protectWrittenPages(pages); err != nil {
+	if _, err := t.protectLocked(space, pages); err != nil {
 		return nil, err
 	}
 	b.delivered = b.delivered.union(pages)

@@ -20,6 +20,12 @@ const (
 	maxCollapseFailureCount = 8
 )
 
+var (
+	allAddresses = pageSet{{Length: 1<<47 - pageSize}}
+	// writtenPages selects the registered pages that are not protected.
+	writtenPages = scanQuery{required: pageIsRegistered | pageIsWritten}
+)
+
 // canUseHugePages reports whether the host's administrator allows transparent huge pages.
 func canUseHugePages() bool {
 	mode, err := os.ReadFile(hugePageModePath)
@@ -43,7 +49,7 @@ func (t *Tracker) CollapseHugePages(ctx context.Context, mappings []Mapping, isF
 	if err := t.registerForCollapse(ctx, mappings, freeze); err != nil {
 		return err
 	}
-	return collapseChunks(ctx, t.pid, scanQuery{required: pageIsRegistered | pageIsWritten}, isFreed, (*collapser).collapse)
+	return collapseChunks(ctx, t.pid, allAddresses, writtenPages, isFreed, (*collapser).collapse)
 }
 
 func (t *Tracker) registerForCollapse(ctx context.Context, mappings []Mapping, freeze FreezeFunc) error {
@@ -75,8 +81,8 @@ type collapser struct {
 	failureCount int
 }
 
-// collapseChunks calls visit for each unshared chunk that is full of small anonymous pages which match query.
-func collapseChunks(ctx context.Context, pid int, query scanQuery, isFreed func(sparse.Extent) bool, visit func(*collapser, sparse.Extent) error) (err error) {
+// collapseChunks calls visit for each unshared chunk in ranges that is full of small anonymous pages which match query.
+func collapseChunks(ctx context.Context, pid int, ranges pageSet, query scanQuery, isFreed func(sparse.Extent) bool, visit func(*collapser, sparse.Extent) error) (err error) {
 	if !probeScanFeatures().hasScan || !canUseHugePages() {
 		return nil
 	}
@@ -90,11 +96,12 @@ func collapseChunks(ctx context.Context, pid int, query scanQuery, isFreed func(
 	}
 	defer c.space.close()
 	c.space.access.mayShare = true
-	const addressSpaceEnd = 1<<47 - pageSize
 	query.required, query.excluded = query.required|pageIsPresent, query.excluded|pageIsHuge|pageIsFile|pageIsZero
-	pages, err := c.space.listPages(sparse.Extent{Length: addressSpaceEnd}, query)
-	if err != nil {
-		return err
+	var pages pageSet
+	for _, extent := range ranges {
+		if err := c.space.scan(extent, query, func(extent sparse.Extent, _ uint64) { pages.add(extent) }); err != nil {
+			return err
+		}
 	}
 	for chunk := range pages.split(chunkSize) {
 		if chunk.Length < chunkSize || !c.space.isExclusive(pageSet{chunk}) {

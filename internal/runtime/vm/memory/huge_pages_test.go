@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -95,6 +97,57 @@ func TestFewWrittenHugePagesAreCopiedWholeAndManyStayTracked(t *testing.T) {
 				t.Errorf("with a write in %d of 8 huge pages, a checkpoint copied %d bytes, expected %d", writtenCount, changedBytes, expectedBytes)
 			}
 		}
+	}
+}
+
+func TestRewrittenChunkIsCollapsedOnceForEachProtection(t *testing.T) {
+	const rewritten, touched, unchanged, recent = arenaStart, arenaStart + chunkSize, arenaStart + 2*chunkSize, arenaStart + 3*chunkSize
+	f := newFixture(t, withTracking, 0)
+	f.mapAnonymous(arenaStart, 4*chunkSize)
+	f.fill(arenaStart, 3*chunkSize, 1)
+	skipWithoutCollapse(t, f.tracker.CollapseHugePages(t.Context(), f.listMappings(), isNeverFreed, f.visitMappings))
+	f.startTracking()
+	fillSmallPages := func(address uint64) {
+		f.runSyscall(unix.SYS_MADVISE, address, chunkSize, unix.MADV_DONTNEED)
+		f.runSyscall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1)
+		f.fill(address, chunkSize, 3)
+		f.runSyscall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)
+	}
+	expectHugePages := func(expected ...uint64) {
+		t.Helper()
+		f.tracker.splitCandidates.searchTime = time.Time{}
+		skipWithoutCollapse(t, f.tracker.CollapseRewrittenChunks(t.Context(), isNeverFreed))
+		var actual []uint64
+		for chunk := range scanChild(t, f).huge.split(chunkSize) {
+			actual = append(actual, chunk.Offset)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("huge pages are at %#x, expected %#x", actual, expected)
+		}
+	}
+	f.fill(rewritten, chunkSize, 2)
+	f.fill(touched, pageSize, 2)
+	fillSmallPages(recent)
+	expectHugePages(rewritten, unchanged)
+	fillSmallPages(rewritten)
+	f.fill(touched, chunkSize, 2)
+	expectHugePages(touched, unchanged)
+	expectChangedBytes(t, f, 3*chunkSize)
+}
+
+func TestSearchesForRewrittenChunksBecomeRarer(t *testing.T) {
+	var candidates splitCandidates
+	var searchSeconds []int64
+	for second := int64(0); second <= 80; second += 4 {
+		if second == 0 || second == 72 {
+			candidates.add(pageSet{{Offset: pageSize, Length: pageSize}, {Offset: 3 * pageSize, Length: chunkSize}}, time.Unix(second, 0))
+		}
+		if chunks := candidates.beginSearch(time.Unix(second, 0)); slices.Equal(chunks, pageSet{{Length: 2 * chunkSize}}) {
+			searchSeconds = append(searchSeconds, second)
+		}
+	}
+	if expected := []int64{0, 4, 8, 12, 16, 24, 32, 44, 60, 72, 76, 80}; !slices.Equal(searchSeconds, expected) {
+		t.Errorf("both chunks are searched in the seconds %v, expected %v", searchSeconds, expected)
 	}
 }
 

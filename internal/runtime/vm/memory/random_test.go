@@ -1,12 +1,14 @@
 package memory
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -113,6 +115,26 @@ func TestImageEqualsMemoryAfterRandomMutations(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestImageEqualsMemoryWhileRewrittenChunksAreCollapsed(t *testing.T) {
+	skipWithoutCollapse(t, nil)
+	for seed := range (*seedCount + 3) / 4 {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, withTracking, 2*blockSize)
+			ctx, cancel := context.WithCancel(t.Context())
+			var group sync.WaitGroup
+			defer group.Wait()
+			defer cancel()
+			group.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+					_ = f.tracker.CollapseRewrittenChunks(ctx, isNeverFreed) // A live capture or a changed mapping can end it.
+				}
+			})
+			runRandomRounds(f, rand.New(rand.NewPCG(seed, 1)))
+		})
+	}
 }
 
 func runRandomRounds(f *fixture, random *rand.Rand) {

@@ -34,7 +34,7 @@ type stableCollapse struct {
 // CollapseStableChunks is CollapseHugePages for the chunks that are protected and unwritten. It may return ErrCopyInProgress.
 func (t *Tracker) CollapseStableChunks(ctx context.Context, isFreed func(chunk sparse.Extent) bool, freeze FreezeFunc) error {
 	s := &stableCollapse{tracker: t, freeze: freeze, buffer: new(block), hashes: map[uint64]xxh3.Uint128{}, removed: map[*pageSet]pageSet{}}
-	err := collapseChunks(ctx, t.pid, protectedPages, isFreed, func(c *collapser, chunk sparse.Extent) error {
+	err := collapseChunks(ctx, t.pid, allAddresses, protectedPages, isFreed, func(c *collapser, chunk sparse.Extent) error {
 		if err := s.collapse(c, chunk); err != nil || len(s.hashes) < verifiedChunkCount {
 			return err
 		}
@@ -73,7 +73,7 @@ func (s *stableCollapse) collapse(c *collapser, chunk sparse.Extent) error {
 	s.hashes[chunk.Offset], s.reductionCount = hash, t.reductionCount
 	_ = t.userfaultfd.unprotect(chunk) // The collapse then fails too.
 	err := c.collapse(chunk)
-	_, _ = c.space.protectWrittenPages(protected) // An unprotected page counts as changed.
+	_, _ = t.protectLocked(c.space, protected) // An unprotected page counts as changed.
 	return err
 }
 

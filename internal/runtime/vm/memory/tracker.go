@@ -117,7 +117,8 @@ type Tracker struct {
 	// isMigrating is set from a capture of MigrationSeries until EndMigration.
 	isMigrating bool
 	// reductionCount increases whenever the clean pages of a base or snapshot may shrink or be replaced.
-	reductionCount uint64
+	reductionCount  uint64
+	splitCandidates splitCandidates
 }
 
 // NewTracker returns a tracker that stores the page at address A at offset A of the given region.
@@ -178,7 +179,7 @@ func (t *Tracker) SetBase(anonymous []Mapping, stable, omitted []sparse.Extent) 
 	if err := t.registerMappingsLocked(space, anonymous, pageStates{populated: stable}); err != nil {
 		return err
 	}
-	protected, err := space.protectWrittenPages(t.registered.intersect(stable))
+	protected, err := t.protectLocked(space, t.registered.intersect(stable))
 	t.policy.markStable(protected)
 	t.bases[CheckpointSeries].clean = protected.subtract(omitted)
 	return err
@@ -370,7 +371,7 @@ func (t *Tracker) renewProtectionLocked(space *addressSpace, pages pageStates, k
 	pages.populated = pages.populated.intersect(t.registered)
 	decision := t.policy.decide(pages, space, kind)
 	t.unprotectLocked(decision.unprotect)
-	written, err = space.protectWrittenPages(decision.protect.intersect(t.registered))
+	written, err = t.protectLocked(space, decision.protect.intersect(t.registered))
 	if err != nil {
 		t.markAllChangedLocked() // It is unknown which pages were protected.
 		return nil, nil, err
