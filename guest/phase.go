@@ -26,20 +26,30 @@ type CallState struct {
 	TestCycleCount uint64
 }
 
-// ReadCallState returns the page's current state.
-func (p *TimingPage) ReadCallState() CallState {
-	page := p.readPage().page
-	state := CallState{CallMark: uint64(page.InsideMPI), BlockMark: uint64(page.Blocked), CallCount: page.CallCount, TestCycleCount: page.TestCycleCount}
-	switch {
-	case page.InsideMPI == 0:
-	case page.InsideMPI&1 != 0:
-		state.Phase = PhaseInsideMPI
-	case page.GuestPID == 0:
-		state.Phase = PhaseFinalized
-	default:
-		state.Phase = PhaseComputing
+// ReadCallState returns the page's current state. With several tasks, each mark and count changes with that of any
+// of them, and the slot computes while one of them does.
+func (p *TimingPage) ReadCallState() (state CallState) {
+	reading := p.readPage()
+	for _, task := range append(reading.otherTasks, reading.page.taskCounters) {
+		state.CallMark, state.BlockMark = state.CallMark+uint64(task.InsideMPI), state.BlockMark+uint64(task.Blocked)
+		state.CallCount, state.TestCycleCount = state.CallCount+task.CallCount, state.TestCycleCount+task.TestCycleCount
+		if phase := task.getPhase(); state.Phase == PhaseUnknown || phase == PhaseComputing {
+			state.Phase = phase
+		}
 	}
 	return state
+}
+
+func (c *taskCounters) getPhase() Phase {
+	switch {
+	case c.InsideMPI == 0:
+		return PhaseUnknown
+	case c.InsideMPI.isRunning():
+		return PhaseInsideMPI
+	case c.GuestPID == 0:
+		return PhaseFinalized
+	}
+	return PhaseComputing
 }
 
 // IsFile reports whether the page is the file with the given numbers. A process maps it from MPI_Init on.

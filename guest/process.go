@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/proctree"
-	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 )
 
 const (
@@ -41,20 +40,25 @@ type threadReader struct {
 // processReader reads a process's scheduler and I/O counters. It keeps the files open, because a
 // path lookup in /proc costs more than the read.
 type processReader struct {
-	pid        int
-	threads    map[int]*threadReader
-	listTime   time.Time
-	ioFile     *os.File // nil if the kernel has no I/O accounting
-	startBytes int64
-	// getSlotUsage is nil if the rank shares its CPUs.
-	getSlotUsage func() SlotUsage
-	slot         slotMeter
+	pid       int
+	threads   map[int]*threadReader
+	listTime  time.Time
+	ioFile    *os.File // nil if the kernel has no I/O accounting
+	fileBytes int64
 }
 
-func openProcessReader(pid int, getSlotUsage func() SlotUsage) *processReader {
-	reader := &processReader{pid: pid, getSlotUsage: getSlotUsage, threads: map[int]*threadReader{}}
+// processUsage is what one or more processes did between two samples.
+type processUsage struct {
+	// thread is the result of selectDelayedThread, and cpu the time of all sampled threads.
+	thread         schedulerTime
+	cpu, fileBytes int64
+}
+
+func openProcessReader(pid int, now time.Time) *processReader {
+	reader := &processReader{pid: pid, listTime: now, threads: map[int]*threadReader{}}
 	reader.ioFile, _ = os.Open(fmt.Sprintf("/proc/%d/io", pid))
-	reader.startBytes = reader.readFileBytes()
+	reader.fileBytes = reader.readFileBytes()
+	reader.openNewThreads()
 	return reader
 }
 
@@ -65,11 +69,11 @@ func (r *processReader) close() {
 	_ = r.ioFile.Close()
 }
 
-// addUsage adds to totals what the process has used since the previous call. activeTime is the part of
-// that interval in which it was not blocked in MPI.
-func (r *processReader) addUsage(totals *stragglerpb.RankSample, now time.Time, activeTime int64) {
+func (r *processReader) isRunning() bool { return len(r.threads) > 0 }
+
+// readUsage returns what the process has used since the previous call.
+func (r *processReader) readUsage(now time.Time) (usage processUsage) {
 	var differences []schedulerTime
-	var sampledCPU int64
 	for id, thread := range r.threads {
 		current, ok := readSchedulerTime(thread.file)
 		if !ok {
@@ -78,20 +82,16 @@ func (r *processReader) addUsage(totals *stragglerpb.RankSample, now time.Time, 
 			continue
 		}
 		differences = append(differences, schedulerTime{current.cpu - thread.previous.cpu, current.delay - thread.previous.delay})
-		sampledCPU += current.cpu - thread.previous.cpu
+		usage.cpu += current.cpu - thread.previous.cpu
 		thread.previous = current
 	}
-	selected := selectDelayedThread(differences)
-	if r.getSlotUsage != nil {
-		selected = r.slot.correctTimes(r.getSlotUsage(), selected, sampledCPU, activeTime)
-	}
-	totals.CpuNanoseconds += selected.cpu
-	totals.RunDelayNanoseconds += selected.delay
-	totals.FileBytes = max(totals.FileBytes, r.readFileBytes()-r.startBytes)
+	usage.thread, usage.fileBytes = selectDelayedThread(differences), max(0, r.readFileBytes()-r.fileBytes)
+	r.fileBytes += usage.fileBytes
 	if now.Sub(r.listTime) >= threadListLifetime {
 		r.listTime = now
 		r.openNewThreads()
 	}
+	return usage
 }
 
 // selectDelayedThread returns the most delayed of the threads that were runnable for at least half
@@ -119,7 +119,7 @@ func (r *processReader) openNewThreads() {
 		if err != nil {
 			continue // The thread has exited.
 		}
-		start, _ := readSchedulerTime(file) // After a failure, addUsage drops the thread.
+		start, _ := readSchedulerTime(file) // After a failure, readUsage drops the thread.
 		r.threads[id] = &threadReader{file: file, previous: start}
 	}
 }

@@ -1,6 +1,10 @@
 package guest
 
-import "time"
+import (
+	"time"
+
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
+)
 
 const (
 	// maxUnusedForeignTime covers the resolution and the age of SlotUsage.ForeignTime.
@@ -21,9 +25,28 @@ type SlotUsage struct {
 // slotMeter corrects the times of a rank's selected thread with the counters of its slot. A thread's delay
 // includes the waits for the rank's other threads, and lacks those of threads that have exited.
 type slotMeter struct {
+	// getUsage is nil if the rank shares its CPUs.
+	getUsage func() SlotUsage
 	previous SlotUsage
 	// usedForeignTime is the reported delay that ForeignTime has not covered yet.
 	usedForeignTime int64
+}
+
+func newSlotMeter(getUsage func() SlotUsage) slotMeter {
+	if getUsage == nil {
+		return slotMeter{}
+	}
+	return slotMeter{getUsage: getUsage, previous: getUsage()}
+}
+
+// addUsage adds one interval to totals. activeTime is the part of it in which the rank was not blocked in MPI.
+func (m *slotMeter) addUsage(totals *stragglerpb.RankSample, usage processUsage, activeTime int64) {
+	if m.getUsage != nil {
+		usage.thread = m.correctTimes(m.getUsage(), usage.thread, usage.cpu, activeTime)
+	}
+	totals.CpuNanoseconds += usage.thread.cpu
+	totals.RunDelayNanoseconds += usage.thread.delay
+	totals.FileBytes += usage.fileBytes
 }
 
 // correctTimes returns the times to report for one interval. sampledCPU is the CPU time of all sampled

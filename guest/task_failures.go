@@ -20,8 +20,14 @@ func RecordTaskFailure(path string) {
 // CountTaskFailures returns the number of calls of RecordTaskFailure for this page.
 func (p *TimingPage) CountTaskFailures() uint64 { return readTaskFailureCount(p.file) }
 
-// GetMPIProcessID returns the guest PID of the process that has called MPI_Init and not MPI_Finalize, or 0.
-func (p *TimingPage) GetMPIProcessID() int32 { return int32(p.readPage().page.GuestPID) }
+// ListMPIProcessIDs returns the guest PIDs of the processes that have called MPI_Init and not MPI_Finalize.
+func (p *TimingPage) ListMPIProcessIDs() (pids []int32) {
+	reading := p.readPage()
+	for _, task := range reading.listTasks() {
+		pids = append(pids, int32(task.GuestPID))
+	}
+	return pids
+}
 
 func readTaskFailureCount(page io.ReaderAt) uint64 {
 	var counter [8]byte

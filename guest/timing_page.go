@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	pageBytes      = 4096
-	gapBucketCount = 64
 	probeCountBits = 16
 	maxGapBucket   = 35 // up to about 25 s
 	// dedicatedSpin is how long a rank with its own CPUs polls before it blocks. On a busy hypervisor,
@@ -28,35 +26,11 @@ const (
 	gapWeightDecay = 0.95
 )
 
-// pageLayout mirrors struct timing_page in src/library.h.
-type pageLayout struct {
-	SpinNanoseconds uint64
-	GuestPID        uint64
-	InsideMPI       stopwatch
-	Blocked         stopwatch
-	CallCount       uint64
-	CallTicks       uint64
-	GapCounts       [gapBucketCount]uint64
-	MemoryProbes    uint64
-	TestCycleCount  uint64
-}
-
-// stopwatch mirrors the type of that name in src/library.h.
-type stopwatch uint64
-
-// getTicks returns the stopwatch's total at time now, modulo 2^64.
-func (s stopwatch) getTicks(now uint64) uint64 {
-	if s&1 != 0 {
-		return uint64(s) + now
-	}
-	return uint64(s)
-}
-
-// pageReading is the content of a page at one instant.
-type pageReading struct {
-	page  pageLayout
-	ticks uint64
-	time  time.Time
+// timedTask is one MPI process of the slot.
+type timedTask struct {
+	// counters are those of the last sample.
+	counters taskCounters
+	process  *processReader
 }
 
 // TimingPage is the agent's side of one rank's timing page. It is safe for concurrent use.
@@ -71,7 +45,8 @@ type TimingPage struct {
 	getSlotUsage func() SlotUsage
 	previous     pageReading
 	totals       *stragglerpb.RankSample // nil while the guest publishes nothing
-	process      *processReader          // nil exactly when totals is nil
+	tasks        []*timedTask            // empty exactly when totals is nil
+	slot         slotMeter
 	gapWeights   [gapBucketCount]float64
 	untimed      *untimedProcess // nil unless SampleUntimed has been called
 }
@@ -86,7 +61,7 @@ func CreateTimingPage(hostPath string, dedicatedCPUs bool) (*TimingPage, error) 
 	if err != nil {
 		return nil, fmt.Errorf("create timing page: %w", err)
 	}
-	contents := make([]byte, pageBytes)
+	contents := make([]byte, timingFileBytes)
 	if dedicatedCPUs {
 		binary.NativeEndian.PutUint64(contents, uint64(dedicatedSpin))
 	}
@@ -105,20 +80,25 @@ func (p *TimingPage) SetSlotUsageSource(getSlotUsage func() SlotUsage) {
 }
 
 // Sample returns the rank's counters, with Rank unset. hostPID is the VM's main process; the MPI
-// process may be one of its descendants. The result is never nil.
+// processes may be among its descendants. The result is never nil.
+//
+// If the slot has several tasks, the first one's calls are its progress. Its times in each interval are
+// those of the task that has waited least for others, because the rest of the job waits for that one.
 func (p *TimingPage) Sample(hostPID int) *stragglerpb.RankSample {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	reading := p.readPage()
+	previousCounters := p.updateTasks(hostPID, reading)
 	switch {
-	case reading.page.GuestPID == 0:
-		p.endEpoch()
-	case p.totals == nil || reading.page.GuestPID != p.previous.page.GuestPID:
-		p.startEpoch(hostPID, reading)
+	case len(p.tasks) == 0:
+		p.totals = nil
+	case p.totals.GetGuestPid() != p.tasks[0].counters.GuestPID:
+		p.startEpoch()
 	default:
-		activeTime := p.totals.ElapsedNanoseconds - p.totals.BlockedNanoseconds
-		p.addPageDifference(reading)
-		p.process.addUsage(p.totals, reading.time, p.totals.ElapsedNanoseconds-p.totals.BlockedNanoseconds-activeTime)
+		span := tickSpan{p.previous.ticks, reading.ticks, int64(reading.time.Sub(p.previous.time))}
+		p.totals.ElapsedNanoseconds += span.nanoseconds
+		p.addProgress(span, &previousCounters[0], &p.tasks[0].counters)
+		p.addTimes(span, previousCounters, reading.time)
 	}
 	p.previous = reading
 	if p.totals == nil {
@@ -131,62 +111,87 @@ func (p *TimingPage) Sample(hostPID int) *stragglerpb.RankSample {
 func (p *TimingPage) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.endEpoch()
+	p.updateTasks(0, pageReading{})
+	p.totals = nil
 	p.endUntimedEpoch()
 	_ = p.file.Close() // The contents are of no further use.
 }
 
-// readPage returns a zero page if the file is unreadable or truncated.
-func (p *TimingPage) readPage() pageReading {
-	var page pageLayout
-	if _, err := p.file.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&page)), unsafe.Sizeof(page)), 0); err != nil {
-		page = pageLayout{}
+// updateTasks makes p.tasks those of reading, and returns the previous counters of each. Those of a new task are its current ones.
+func (p *TimingPage) updateTasks(hostPID int, reading pageReading) (previousCounters []taskCounters) {
+	var tasks []*timedTask
+	for _, counters := range reading.listTasks() {
+		task := &timedTask{counters: counters}
+		if index := slices.IndexFunc(p.tasks, func(known *timedTask) bool { return known.counters.GuestPID == counters.GuestPID }); index >= 0 {
+			task = p.tasks[index]
+			p.tasks = slices.Delete(p.tasks, index, index+1)
+		} else {
+			task.process = openProcessReader(findGuestProcess(hostPID, counters.GuestPID), reading.time)
+		}
+		tasks, previousCounters, task.counters = append(tasks, task), append(previousCounters, task.counters), counters
 	}
-	return pageReading{page: page, ticks: readTicks(), time: time.Now()}
+	for _, ended := range p.tasks {
+		ended.process.close()
+	}
+	p.tasks = tasks
+	return previousCounters
 }
 
-func (p *TimingPage) startEpoch(hostPID int, reading pageReading) {
-	p.endEpoch()
-	p.totals = &stragglerpb.RankSample{Epoch: rand.Uint64() | 1, GuestPid: reading.page.GuestPID, DedicatedCpus: p.dedicatedCPUs}
-	p.process = openProcessReader(findGuestProcess(hostPID, reading.page.GuestPID), p.getSlotUsage)
-	p.process.addUsage(p.totals, reading.time, 0)
-	p.gapWeights = [gapBucketCount]float64{}
+func (p *TimingPage) startEpoch() {
+	p.totals = &stragglerpb.RankSample{Epoch: rand.Uint64() | 1, GuestPid: p.tasks[0].counters.GuestPID, DedicatedCpus: p.dedicatedCPUs}
+	p.slot, p.gapWeights = newSlotMeter(p.getSlotUsage), [gapBucketCount]float64{}
 }
 
-func (p *TimingPage) endEpoch() {
-	if p.process != nil {
-		p.process.close()
-	}
-	p.totals, p.process = nil, nil
+// tickSpan is the time between two readings.
+type tickSpan struct {
+	start, end  uint64
+	nanoseconds int64
 }
 
-func (p *TimingPage) addPageDifference(current pageReading) {
-	previous := &p.previous
-	elapsed := int64(current.time.Sub(previous.time))
-	elapsedTicks := max(int64(current.ticks-previous.ticks), 1)
-	toNanoseconds := func(ticks int64) int64 { return int64(float64(ticks) / float64(elapsedTicks) * float64(elapsed)) }
-	getNanoseconds := func(before, after stopwatch) int64 {
-		return toNanoseconds(limitDifference(before.getTicks(previous.ticks), after.getTicks(current.ticks), elapsedTicks))
-	}
-	inside := getNanoseconds(previous.page.InsideMPI, current.page.InsideMPI)
-	p.totals.ElapsedNanoseconds += elapsed
-	p.totals.MpiNanoseconds += inside
-	p.totals.BlockedNanoseconds += min(inside, getNanoseconds(previous.page.Blocked, current.page.Blocked))
-	if callCount := limitDifference(previous.page.CallCount, current.page.CallCount, elapsed); callCount > 0 {
-		age := toNanoseconds(limitDifference(current.page.CallTicks, current.ticks, elapsedTicks))
+func (s tickSpan) countTicks() int64 { return max(int64(s.end-s.start), 1) }
+
+func (s tickSpan) toNanoseconds(ticks int64) int64 {
+	return int64(float64(ticks) / float64(s.countTicks()) * float64(s.nanoseconds))
+}
+
+// measureStopwatch returns the nanoseconds for which a stopwatch ran, given its values at both ends of s.
+func (s tickSpan) measureStopwatch(before, after stopwatch) int64 {
+	return s.toNanoseconds(limitDifference(before.getTicks(s.start), after.getTicks(s.end), s.countTicks()))
+}
+
+func (p *TimingPage) addProgress(span tickSpan, before, after *taskCounters) {
+	if callCount := limitDifference(before.CallCount, after.CallCount, span.nanoseconds); callCount > 0 {
 		p.totals.CallCount += callCount
-		p.totals.CallTimeNanoseconds = p.totals.ElapsedNanoseconds - age
+		p.totals.CallTimeNanoseconds = p.totals.ElapsedNanoseconds - span.toNanoseconds(limitDifference(after.CallTicks, span.end, span.countTicks()))
 	}
-	if probes := current.page.MemoryProbes - previous.page.MemoryProbes; int64(probes>>probeCountBits) < elapsedTicks {
+	if probes := after.MemoryProbes - before.MemoryProbes; int64(probes>>probeCountBits) < span.countTicks() {
 		p.totals.MemoryProbeCount += int64(probes % (1 << probeCountBits))
-		p.totals.MemoryProbeNanoseconds += toNanoseconds(int64(probes >> probeCountBits))
+		p.totals.MemoryProbeNanoseconds += span.toNanoseconds(int64(probes >> probeCountBits))
 	}
-	p.totals.StepCount += p.countSteps(&previous.page, &current.page, elapsed)
+	p.totals.StepCount += p.countSteps(before, after, span.nanoseconds)
+}
+
+func (p *TimingPage) addTimes(span tickSpan, previousCounters []taskCounters, now time.Time) {
+	var slotUsage processUsage
+	var inside, blocked int64
+	for index, task := range p.tasks {
+		usage, before := task.process.readUsage(now), &previousCounters[index]
+		slotUsage.cpu, slotUsage.fileBytes = slotUsage.cpu+usage.cpu, slotUsage.fileBytes+usage.fileBytes
+		taskInside := span.measureStopwatch(before.InsideMPI, task.counters.InsideMPI)
+		// A task that has ended without MPI_Finalize seems to compute for ever.
+		if index == 0 || task.process.isRunning() && taskInside-usage.thread.delay < inside-slotUsage.thread.delay {
+			slotUsage.thread, inside = usage.thread, taskInside
+			blocked = min(inside, span.measureStopwatch(before.Blocked, task.counters.Blocked))
+		}
+	}
+	p.totals.MpiNanoseconds += inside
+	p.totals.BlockedNanoseconds += blocked
+	p.slot.addUsage(p.totals, slotUsage, span.nanoseconds-blocked)
 }
 
 // countSteps estimates the steps between two pages. A step is a gap between MPI calls whose length
 // is at least about that of the gaps in which the rank spends most time.
-func (p *TimingPage) countSteps(before, after *pageLayout, limit int64) (stepCount int64) {
+func (p *TimingPage) countSteps(before, after *taskCounters, limit int64) (stepCount int64) {
 	var counts [gapBucketCount]int64
 	heaviest := 0
 	for bucket := range counts {

@@ -13,6 +13,7 @@ import (
 // untimedProcess holds the counters of an MPI process that writes no timing page, because MPI is linked into it.
 type untimedProcess struct {
 	reader      *processReader
+	slot        slotMeter
 	totals      *stragglerpb.RankSample
 	sampleTime  time.Time
 	streamBytes uint64
@@ -27,7 +28,7 @@ func (p *TimingPage) SampleUntimed(hostPID int, streamBytes uint64) *stragglerpb
 	if p.untimed == nil || p.untimed.reader.pid != hostPID {
 		p.endUntimedEpoch()
 		p.untimed = &untimedProcess{
-			reader: openProcessReader(hostPID, p.getSlotUsage), sampleTime: now, streamBytes: streamBytes,
+			reader: openProcessReader(hostPID, now), slot: newSlotMeter(p.getSlotUsage), sampleTime: now, streamBytes: streamBytes,
 			totals: &stragglerpb.RankSample{
 				Epoch: rand.Uint64() | 1, GuestPid: uint64(proctree.ReadInnermostPID(hostPID)), DedicatedCpus: p.dedicatedCPUs, IsUntimed: true,
 			},
@@ -37,7 +38,7 @@ func (p *TimingPage) SampleUntimed(hostPID int, streamBytes uint64) *stragglerpb
 	elapsed := int64(now.Sub(process.sampleTime))
 	process.totals.ElapsedNanoseconds += elapsed
 	process.totals.CallCount += int64(streamBytes - process.streamBytes)
-	process.reader.addUsage(process.totals, now, elapsed)
+	process.slot.addUsage(process.totals, process.reader.readUsage(now), elapsed)
 	process.sampleTime, process.streamBytes = now, streamBytes
 	return proto.CloneOf(process.totals)
 }

@@ -1,7 +1,4 @@
 // Times MPI calls and publishes the totals in the timing page.
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include "library.h"
@@ -11,8 +8,6 @@
 // Every intercepted function takes at most 12 integers or pointers. Passing more is harmless.
 typedef int mpi_entry_point(long, long, long, long, long, long, long, long, long, long, long, long);
 
-static struct timing_page private_page = {.spin_nanoseconds = 2000000};
-volatile struct timing_page *timing_page = &private_page;
 __thread struct thread_state this_thread;
 _Atomic unsigned mpi_thread_count;
 bool has_local_peers;
@@ -27,18 +22,9 @@ static struct {
 // About 40 ms. A probe takes about 30 us.
 enum { PROBE_INTERVAL_TICKS = 100000000 };
 
-static void map_timing_page(void) {
-  const char *path = getenv("GANG_TIMING_PAGE");
-  if (!path || timing_page != &private_page) return;
-  int descriptor = open(path, O_RDWR | O_CLOEXEC);
-  if (descriptor < 0) return;
-  void *page = mmap(NULL, sizeof private_page, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-  close(descriptor);
-  if (page != MAP_FAILED) timing_page = page;
-}
-
 static void start_timing(void) {
   totals.pid = getpid();
+  claim_task_counters(totals.pid);
   totals.can_probe = prepare_memory_probe();
   totals.last_exit_ticks = read_ticks();
   this_thread.is_timed = true;
@@ -46,7 +32,7 @@ static void start_timing(void) {
 
 static void stop_timing(void) {
   this_thread.is_timed = false;
-  timing_page->pid = 0;
+  release_task_counters();
 }
 
 // A rank on shared CPUs moves among them, so its probes would not be comparable.
@@ -57,10 +43,11 @@ static void record_probe(uint64_t now) {
 }
 
 static void record_entry(long kind) {
+  renew_task_claim(totals.pid);
   uint64_t now = read_ticks();
-  timing_page->inside_mpi = totals.inside_mpi = start_stopwatch(totals.inside_mpi, now);
+  task_counters->inside_mpi = totals.inside_mpi = start_stopwatch(totals.inside_mpi, now);
   if (kind != CALL_TESTING) {
-    timing_page->gap_counts[63 - __builtin_clzll((now - totals.last_exit_ticks) | 1)]++;
+    task_counters->gap_counts[63 - __builtin_clzll((now - totals.last_exit_ticks) | 1)]++;
     totals.call_count++;
     totals.call_ticks = now;
   }
@@ -68,13 +55,14 @@ static void record_entry(long kind) {
 }
 
 static void record_exit(void) {
+  renew_task_claim(totals.pid);
   totals.last_exit_ticks = read_ticks();
-  timing_page->inside_mpi = totals.inside_mpi = stop_stopwatch(totals.inside_mpi, totals.last_exit_ticks);
-  timing_page->call_count = totals.call_count;
-  timing_page->call_ticks = totals.call_ticks;
-  timing_page->memory_probes = totals.memory_probes;
-  timing_page->test_cycle_count = totals.test_cycle_count;
-  timing_page->pid = totals.pid;
+  task_counters->inside_mpi = totals.inside_mpi = stop_stopwatch(totals.inside_mpi, totals.last_exit_ticks);
+  task_counters->call_count = totals.call_count;
+  task_counters->call_ticks = totals.call_ticks;
+  task_counters->memory_probes = totals.memory_probes;
+  task_counters->test_cycle_count = totals.test_cycle_count;
+  task_counters->pid = totals.pid;
 }
 
 // Looks for one cycle in each probe interval, so that most tests cost one comparison.

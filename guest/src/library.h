@@ -3,7 +3,7 @@
 // MPI only passes through the wrappers of poll, epoll_wait, sched_yield, read, send, exec and the clocks.
 //
 // Invariants:
-//   - Only the thread that initialized MPI writes to the timing page.
+//   - Only the thread that initialized MPI writes to the timing page, and only to its process's counters.
 //   - The page can be replaced by a new one between any two instructions, when the VM is restored.
 //     So no decision depends on the page's counters.
 //   - Every block has a timeout, so a missed wake-up costs time but never progress.
@@ -55,12 +55,11 @@ struct cpu_time {
   uint64_t user_microseconds, system_microseconds;
 };
 
-enum { MAX_EARLIER_TIME_COUNT = 85 };
+enum { MAX_EARLIER_TIME_COUNT = 85, MAX_TASK_COUNT = 64 };
 
-// Mirrored by pageLayout in ../timing_page.go.
-struct timing_page {
-  uint64_t spin_nanoseconds;  // Written by the agent. Zero means that the CPUs are shared.
-  uint64_t pid;               // Zero unless the counters below are valid.
+// The counters of one MPI process. Several tasks of a step can share a slot, and with it a timing page.
+struct task_counters {
+  uint64_t pid;  // Zero unless the counters below are valid.
   stopwatch inside_mpi;
   stopwatch blocked;
   uint64_t call_count;
@@ -70,6 +69,14 @@ struct timing_page {
   // Each memory probe adds its ticks << 16, plus 1. One word holds both sums, so they agree.
   uint64_t memory_probes;
   uint64_t test_cycle_count;  // See test_loops.h.
+};
+
+// Mirrored in ../page_layout.go.
+struct timing_page {
+  uint64_t spin_nanoseconds;  // Written by the agent. Zero means that the CPUs are shared.
+  struct task_counters first_task;
+  // The process that has claimed each task's counters, or zero.
+  _Atomic uint32_t task_owners[MAX_TASK_COUNT];
   // The second half of the page is written by the agent (../cpu_time.go). An ID of zero ends the list.
   _Alignas(2048) struct cpu_time earlier_times[MAX_EARLIER_TIME_COUNT];
 };
@@ -88,6 +95,8 @@ struct thread_state {
 extern __thread struct thread_state this_thread;
 // Never null. It points to private memory until the agent's page is mapped.
 extern volatile struct timing_page *timing_page;
+// Never null. The counters of this process, in timing_page once it has claimed them.
+extern volatile struct task_counters *task_counters;
 // Other ranks of this VM send through shared memory, which no descriptor announces.
 extern bool has_local_peers;
 // The number of threads that have ever called MPI.
@@ -96,6 +105,14 @@ extern _Atomic unsigned mpi_thread_count;
 static inline uint64_t read_ticks(void) { return __rdtsc() & ~1ull; }
 static inline stopwatch start_stopwatch(stopwatch stopped, uint64_t now) { return stopped - now + 1; }
 static inline stopwatch stop_stopwatch(stopwatch running, uint64_t now) { return running + now - 1; }
+
+// Maps the agent's page, if there is one.
+void map_timing_page(void);
+// Sets task_counters to ones that no running process owns.
+void claim_task_counters(uint32_t pid);
+// Repeats the claim if the page has been replaced.
+void renew_task_claim(uint32_t pid);
+void release_task_counters(void);
 
 // Returns false if the CPU cannot run probe_memory.
 bool prepare_memory_probe(void);

@@ -33,11 +33,11 @@ static uint64_t read_nanoseconds(void) {
 }
 
 static void begin_block(void) {
-  if (this_thread.is_timed) timing_page->blocked = blocked_total = start_stopwatch(blocked_total, read_ticks());
+  if (this_thread.is_timed) task_counters->blocked = blocked_total = start_stopwatch(blocked_total, read_ticks());
 }
 
 static void end_block(void) {
-  if (this_thread.is_timed) timing_page->blocked = blocked_total = stop_stopwatch(blocked_total, read_ticks());
+  if (this_thread.is_timed) task_counters->blocked = blocked_total = stop_stopwatch(blocked_total, read_ticks());
 }
 
 static void sleep_during_wait(uint64_t idle_nanoseconds) {

@@ -1,6 +1,8 @@
 package rank
 
 import (
+	"slices"
+
 	"github.com/gang-cluster/gang/internal/host/step"
 )
 
@@ -15,8 +17,9 @@ func (r *Rank) countFrozenTaskFailures(m *member) uint64 {
 		return 0
 	}
 	count := m.countRecordedTaskFailures()
-	serverPID, mpiPID := int(r.ListPIDs()[uint32(m.rank)]), m.timing.GetMPIProcessID()
-	if mpiPID != 0 && !r.frozen.HasLiveProcess(mpiPID) || serverPID != 0 && step.HasUnreapedFailure(serverPID) {
+	serverPID := int(r.ListPIDs()[uint32(m.rank)])
+	hasEndedTask := slices.ContainsFunc(m.timing.ListMPIProcessIDs(), func(pid int32) bool { return !r.frozen.HasLiveProcess(pid) })
+	if hasEndedTask || serverPID != 0 && step.HasUnreapedFailure(serverPID) {
 		count++
 	}
 	return count
