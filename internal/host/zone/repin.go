@@ -176,6 +176,15 @@ func (z *Zones) listSpareCoreNoise() (noise []float32) {
 	return noise
 }
 
+// mayReturn reports whether cpu has been quiet for returnDelay. The monitor's average can miss the noise for which a rank
+// has left it, because that was new, or was divided among the CPUs of its slot.
+func (z *Zones) mayReturn(cpu int) bool {
+	z.mu.Lock()
+	leftTime := z.leftTimes[cpu]
+	z.mu.Unlock()
+	return time.Since(leftTime) >= returnDelay && z.monitor.hasBeenQuiet(cpu)
+}
+
 // restoreLayout undoes one exchange of a core for which isQuiet holds.
 func (z *Zones) restoreLayout(isQuiet func(cpu int) bool) {
 	if slices.Equal(z.layout.Load().commodity, z.home.commodity) {

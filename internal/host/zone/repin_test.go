@@ -73,6 +73,8 @@ func TestExchangeMovesAllProcessesAndIsUndone(t *testing.T) {
 		expectCPUs(config.CPUs[1], config.CPUs[0])
 		_, batch = startBatchJob(t, z, "2", "exec sleep 60")
 		z.restoreLayout(func(int) bool { return false })
+		// The monitor has not seen the noise.
+		z.restoreLayout(z.mayReturn)
 		expectCPUs(config.CPUs[1], config.CPUs[0])
 		z.restoreLayout(func(int) bool { return true })
 		expectCPUs(config.CPUs[0], config.CPUs[1])

@@ -162,7 +162,7 @@ func (z *Zones) startTask(interval time.Duration, task func()) {
 
 func (z *Zones) maintainLayout() {
 	z.updateExtension()
-	z.restoreLayout(z.monitor.hasBeenQuiet)
+	z.restoreLayout(z.mayReturn)
 	z.updateWeights(time.Now(), z.monitor.hasCompetition)
 	z.pinMu.RLock()
 	defer z.pinMu.RUnlock()
