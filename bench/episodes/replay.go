@@ -56,12 +56,19 @@ func readTrace(path string) (trace []*stragglerpb.TraceRecord, err error) {
 		return nil, err
 	}
 	defer file.Close()
-	for reader := bufio.NewReader(file); ; {
+	if trace, err = decodeTrace(file); err != nil {
+		return nil, fmt.Errorf("read trace %s: %w", path, err)
+	}
+	return trace, nil
+}
+
+func decodeTrace(source io.Reader) (trace []*stragglerpb.TraceRecord, err error) {
+	for reader := bufio.NewReader(source); ; {
 		record := &stragglerpb.TraceRecord{}
 		if err := protodelim.UnmarshalFrom(reader, record); errors.Is(err, io.EOF) && len(trace) > 0 {
 			return trace, nil
 		} else if err != nil {
-			return nil, fmt.Errorf("read record %d of trace %s: %w", len(trace), path, err)
+			return nil, fmt.Errorf("record %d: %w", len(trace), err)
 		}
 		trace = append(trace, record)
 	}

@@ -34,6 +34,9 @@ type Detector struct {
 	pauseEnd    time.Time
 	spanSeconds float64
 	sensitivity memorySensitivity
+	// paceSource is that of new baselines, and stragglerTime when the job last had a straggler.
+	paceSource    paceSource
+	stragglerTime time.Time
 	// load is the result of computeLoad at the last evaluation with new spans.
 	load float64
 }
@@ -84,7 +87,7 @@ func (d *Detector) Observe(now time.Time, hostName string, samples []*stragglerp
 		if u, ok := subtractSamples(rank.sample, sample); ok && rank.sampleTime.After(d.pauseEnd) {
 			rank.openSpan = rank.openSpan.addScaled(u, 1).addScaled(host.rates, u[elapsed])
 			if rank.hasCallSincePause {
-				d.pace.addCalls(u[callCount], u[callSpan])
+				d.pace.addCalls(int(sample.GetRank()), len(d.ranks), u[callCount], u[callSpan])
 			}
 			rank.hasCallSincePause = rank.hasCallSincePause || u[callCount] > 0
 		}
@@ -100,7 +103,7 @@ func (d *Detector) observeProgram(sample *stragglerpb.RankSample) {
 	}
 	d.guestPIDs[index], d.ranks[index] = pid, rankHistory{host: d.ranks[index].host}
 	if len(d.pace.series[0])+len(d.pace.series[1]) > 0 {
-		d.pace, d.sensitivity = paceMeter{isTransferring: d.pace.isTransferring}, memorySensitivity{}
+		d.pace, d.sensitivity, d.paceSource = paceMeter{isTransferring: d.pace.isTransferring}, memorySensitivity{}, paceSource{}
 		for _, host := range d.hosts {
 			host.onset = nil
 		}
@@ -195,9 +198,10 @@ func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 	quietBusyShare := computeQuietBusyShare(current)
 	for position, rank := range current {
 		if rank.loss.cause != "" {
-			findings = append(findings, rank.buildFinding(now, indexes[position], quietBusyShare))
+			findings = append(findings, rank.buildFinding(now, indexes[position], quietBusyShare, d.pace.isTransferring))
 		}
 	}
+	d.updatePaceSource(now, current, findings)
 	findings = append(findings, d.testHosts(now, findings)...)
 	if len(findings) == 0 {
 		limit := float64(maxSpanSeconds)
@@ -209,24 +213,13 @@ func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 	return findings
 }
 
-func (r *rankHistory) buildFinding(now time.Time, rank int, quietBusyShare float64) Finding {
-	stallShare := max(0, min(r.loss.share, r.window.getBusy()-quietBusyShare))
-	if r.sample.GetIsUntimed() {
-		stallShare = r.loss.share // Its slack is unknown.
-	}
+func (r *rankHistory) buildFinding(now time.Time, rank int, quietBusyShare float64, isTransferring bool) Finding {
+	stallShare, isUpperBound := r.estimateStall(quietBusyShare, isTransferring)
 	return Finding{
 		Rank: rank, Host: r.host.name, Cause: r.loss.cause, Onset: now.Add(-toDuration(min(r.suspicion.total[elapsed], r.sumSpans(windowSpanCount)[elapsed]))),
-		LostShare: r.loss.share, StallShare: stallShare, IsUntimed: r.sample.GetIsUntimed(),
+		LostShare: r.loss.share, StallShare: stallShare, IsUntimed: isUpperBound,
 		IsOngoing: r.isOngoing, IsDedicated: r.sample.GetDedicatedCpus(),
 		HasVisibleSource: r.loss.cause != CauseSlowHost && (r.loss.cause != CauseMemory || r.host.onset != nil),
 		rates:            r.window, probeRatio: r.window.getProbeRatio(r.quiet),
 	}
-}
-
-// computeQuietBusyShare returns the busy share of the rank that would set the job's pace without noise.
-func computeQuietBusyShare(ranks []*rankHistory) (share float64) {
-	for _, rank := range ranks {
-		share = max(share, rank.paceShare-rank.loss.share)
-	}
-	return share
 }

@@ -51,7 +51,7 @@ type Finding struct {
 	// IsOngoing: the noise has not ended as of the newest sample.
 	IsOngoing   bool
 	IsDedicated bool
-	// IsUntimed: the rank's waits in MPI are unknown, so StallShare is an upper bound.
+	// IsUntimed: the rank's timing does not show its slack, so StallShare is an upper bound.
 	IsUntimed bool
 	// HasVisibleSource: the host's counters show the work that causes the loss.
 	HasVisibleSource bool

@@ -72,6 +72,8 @@ type rankHistory struct {
 	// loss has a cause while the rank is disturbed. It is measured over window, which holds rates.
 	loss   loss
 	window usage
+	// criticality is valid while loss has a cause.
+	criticality criticality
 	// paceShare is the busy share of the newest spans, as far as the rank was runnable in them. A rank
 	// that sleeps outside MPI, such as an idle writer, does not set the job's pace.
 	paceShare float64
@@ -89,7 +91,8 @@ type measures struct{ contention, work, longTermWork, workRatio, probeSeconds fl
 // suspicion is the spans since both tests were last at zero. They join the quiet history only if
 // they end without a loss. Leaving all of them out would bias that history toward fast spans.
 type suspicion struct {
-	total              usage
+	// recent is total with the decay of the quiet history.
+	total, recent      usage
 	spanCount          int
 	unexplainedSeconds float64
 	hadLoss            bool
@@ -159,8 +162,11 @@ func (r *rankHistory) testSpan(nominalSeconds float64, b baseline) {
 		r.workTest.add(workShare, span[callSpan]/nominalSeconds)
 	}
 	r.suspicion.total = r.suspicion.total.addScaled(span, 1)
+	r.suspicion.recent = r.suspicion.recent.accumulate(span, quietTimeConstant*nominalSeconds)
 	r.suspicion.spanCount++
-	r.updateLoss(b)
+	if r.updateLoss(b); r.loss.cause != "" {
+		r.criticality = r.measureCriticality(b)
+	}
 	if r.workTest.isAlarm && r.loss.cause == "" && !r.sample.GetIsUntimed() {
 		r.workRiseTime, r.workRiseShare = r.sampleTime, getLostShare(r.window.getWork(), r.window.getWorkRatio(r.quiet.getRates()))
 	}

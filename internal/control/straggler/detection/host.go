@@ -163,7 +163,7 @@ func (d *Detector) testHosts(now time.Time, rankFindings []Finding) (findings []
 		}
 		if host.onset == nil {
 			start := now.Add(-toDuration(recentLoadSeconds))
-			host.onset = &loadOnset{start: start, baseline: d.ComputeBaseline(start)}
+			host.onset = &loadOnset{start: start, baseline: d.pace.computeBaseline(paceSource{}, start)}
 		}
 		if d.testOnset(now, host, isExplained); host.onset == nil || host.onset.stallShare == 0 || isExplained {
 			continue

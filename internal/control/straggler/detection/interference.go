@@ -1,7 +1,7 @@
 package detection
 
 // This file holds the formulas of the detector. Each usage is a rate, so its times are shares of
-// wall time. All ranks of a job advance at one pace, so those shares compare their time per step.
+// wall time.
 
 const (
 	// minCPUShare keeps ratios finite for a rank that hardly runs.
@@ -17,18 +17,19 @@ func (u usage) getLostCPU() float64 { return max(0, u[runDelay]-u[housekeeping])
 // getContention returns the factor by which neighbors stretch the rank's CPU time.
 func (u usage) getContention() float64 { return 1 + u.getLostCPU()/max(u[onCPU], minCPUShare) }
 
-// getDelayInsideMPI estimates the part of the run-queue delay that fell inside MPI calls.
-func (u usage) getDelayInsideMPI() float64 {
-	runnable := u[onCPU] + u[runDelay]
-	// The wait after a wake-up counts both as runnable and as blocked.
-	wakeUp := min(u[runDelay], max(0, runnable+u[blocked]-1))
-	polling := u[insideMPI] - u[blocked]
-	return wakeUp + (u[runDelay]-wakeUp)*min(1, polling/max(runnable-wakeUp, minCPUShare))
+// getWakeUpDelay returns the run-queue delay after blocks in MPI, which counts both as runnable and as blocked.
+func (u usage) getWakeUpDelay() float64 {
+	return min(u[runDelay], max(0, u[onCPU]+u[runDelay]+u[blocked]-1))
 }
 
-// getBusy returns the time in which the rank did not wait for other ranks. The busiest rank sets
-// the job's pace.
-func (u usage) getBusy() float64 { return min(1, 1-u[insideMPI]+u.getDelayInsideMPI()) }
+// getPollingDelay estimates the part of the run-queue delay that fell into the rest of the time inside MPI calls.
+func (u usage) getPollingDelay() float64 {
+	wakeUp, polling := u.getWakeUpDelay(), u[insideMPI]-u[blocked]
+	return (u[runDelay] - wakeUp) * min(1, polling/max(u[onCPU]+u[runDelay]-wakeUp, minCPUShare))
+}
+
+// getBusy returns the time in which the rank did not wait for other ranks.
+func (u usage) getBusy() float64 { return min(1, 1-u[insideMPI]+u.getWakeUpDelay()+u.getPollingDelay()) }
 
 // getWork returns the time that the rank needed for its own work, had it never been in a run
 // queue. That includes steal time, which is known only for a host, in steps of 10 ms.

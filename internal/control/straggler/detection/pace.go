@@ -10,6 +10,8 @@ import (
 const (
 	// maxBucketCount buckets of one span each are the history of the job's pace: at least a minute.
 	maxBucketCount = 600
+	// The newest maxDetailedBucketCount of them also have the calls of each rank.
+	maxDetailedBucketCount = 60
 	// recentWindowCount windows are the least history for a baseline, and give its recent level.
 	recentWindowCount = 3
 	// A loss is significant from this multiple of the jitter on.
@@ -26,7 +28,11 @@ type paceBucket struct {
 	callCount, seconds float64
 	// load is the most foreign work on any host at end, in CPUs.
 	load float64
+	// ranks has each rank's part, or is nil.
+	ranks []rankCalls
 }
+
+type rankCalls struct{ callCount, seconds float32 }
 
 // paceMeter records the job's pace, in MPI calls a second of a rank. It has one series for the times
 // with a transfer and one for the others, because a transfer can slow the job by itself.
@@ -44,7 +50,12 @@ func (p *paceMeter) getSeriesIndex() int {
 	return 0
 }
 
-func (p *paceMeter) addCalls(callCount, seconds float64) {
+func (p *paceMeter) addCalls(rank, rankCount int, callCount, seconds float64) {
+	if p.open.ranks == nil {
+		p.open.ranks = make([]rankCalls, rankCount)
+	}
+	p.open.ranks[rank].callCount += float32(callCount)
+	p.open.ranks[rank].seconds += float32(seconds)
 	p.open.callCount += callCount
 	p.open.seconds += seconds
 }
@@ -56,7 +67,24 @@ func (p *paceMeter) closeBucket(now time.Time, spanSeconds, load float64) {
 	p.open.end, p.open.load = now, load
 	series := &p.series[p.getSeriesIndex()]
 	*series = append((*series)[max(0, len(*series)+1-maxBucketCount):], p.open)
+	if index := len(*series) - 1 - maxDetailedBucketCount; index >= 0 {
+		(*series)[index].ranks = nil
+	}
 	p.open, p.openTime = paceBucket{}, now
+}
+
+// listBuckets returns one series with the calls of source alone.
+func (p *paceMeter) listBuckets(seriesIndex int, source paceSource) (buckets []paceBucket) {
+	if !source.isRank {
+		return p.series[seriesIndex]
+	}
+	for _, bucket := range p.series[seriesIndex] {
+		if bucket.ranks != nil && bucket.ranks[source.rank].callCount > 0 {
+			bucket.callCount, bucket.seconds = float64(bucket.ranks[source.rank].callCount), float64(bucket.ranks[source.rank].seconds)
+			buckets = append(buckets, bucket)
+		}
+	}
+	return buckets
 }
 
 func (p *paceMeter) discardSince(start time.Time) {
@@ -88,13 +116,20 @@ func computePace(buckets []paceBucket) float64 {
 type PaceBaseline struct {
 	// paces are 0 where they are unknown. jitters are the relative standard deviations of a window's pace.
 	paces, jitters [2]float64
+	source         paceSource
 }
 
 // ComputeBaseline returns the job's usual pace before end. That is the median of its history, or its
 // latest level if that is lower, so that neither a fast phase nor an earlier slowdown looks like a loss.
-func (d *Detector) ComputeBaseline(end time.Time) (baseline PaceBaseline) {
-	for index, series := range d.pace.series {
-		buckets, _ := splitBuckets(series, end)
+// After a straggler that has slowed only its group, this and MeasureLevel are of that group.
+func (d *Detector) ComputeBaseline(end time.Time) PaceBaseline {
+	return d.pace.computeBaseline(d.paceSource, end)
+}
+
+func (p *paceMeter) computeBaseline(source paceSource, end time.Time) PaceBaseline {
+	baseline := PaceBaseline{source: source}
+	for index := range p.series {
+		buckets, _ := splitBuckets(p.listBuckets(index, source), end)
 		if len(buckets) < recentWindowCount*windowSpanCount {
 			continue
 		}
@@ -131,8 +166,8 @@ func selectUnloadedBuckets(buckets []paceBucket) []paceBucket {
 // MeasureLevel returns a baseline that consists of the pace since start alone.
 func (d *Detector) MeasureLevel(start time.Time) (level PaceBaseline) {
 	index := d.pace.getSeriesIndex()
-	_, buckets := splitBuckets(d.pace.series[index], start)
-	level.paces[index] = computePace(buckets)
+	_, buckets := splitBuckets(d.pace.listBuckets(index, d.paceSource), start)
+	level.paces[index], level.source = computePace(buckets), d.paceSource
 	return level
 }
 
@@ -150,7 +185,7 @@ type PaceLoss struct {
 // if one runs now, and of times without one otherwise.
 func (d *Detector) MeasureLoss(baseline PaceBaseline, start time.Time) PaceLoss {
 	index := d.pace.getSeriesIndex()
-	_, buckets := splitBuckets(d.pace.series[index], start)
+	_, buckets := splitBuckets(d.pace.listBuckets(index, baseline.source), start)
 	if len(buckets) < paceSpanCount || baseline.paces[index] == 0 {
 		return PaceLoss{}
 	}
@@ -159,8 +194,11 @@ func (d *Detector) MeasureLoss(baseline PaceBaseline, start time.Time) PaceLoss 
 }
 
 // MoveToward returns the weighted mean of b and other, in which other has weight. A pace that only one
-// of them knows is kept.
+// of them knows is kept. If they are of different ranks, other replaces b.
 func (b PaceBaseline) MoveToward(other PaceBaseline, weight float64) PaceBaseline {
+	if b.source != other.source {
+		return other
+	}
 	for index, pace := range other.paces {
 		if b.paces[index] == 0 {
 			b.paces[index] = pace
