@@ -36,6 +36,8 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 		interval.Activity, interval.IsPaused = goodput.Checkpoint, true
 	case pause == migrationPause:
 		interval.Activity, interval.IsPaused = goodput.Migration, true
+	case elapsed >= goodput.MinOutage:
+		interval.Activity, interval.StallShare = goodput.Outage, 0
 	case interval.StallShare > 0 && !c.isSaving():
 		interval.Activity = goodput.Noise
 	case c.isPrecopying():

@@ -65,8 +65,9 @@ type Coordinator struct {
 	// heldHosts are the keys of hosts whose ranks wait for a commit.
 	heldHosts []string
 	// outage is nil unless the running job waits for silent hosts or links. pauses is by host, former ones included.
-	outage *outage
-	pauses map[string]pauseState
+	outage    *outage
+	ownOutage *ownOutage
+	pauses    map[string]pauseState
 	// isRestored is set if the ranks continue from images.
 	isRestored bool
 	// hasUnsavableState is set once a batch job has had state that no cut can save.
@@ -133,6 +134,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 func (c *Coordinator) Apply(now time.Time, event Event) Effects {
 	c.detector.uptime = c.detector.clock.Advance(now)
 	c.accountTime(now.Sub(c.now))
+	c.observeGap(now.Sub(c.now))
 	c.now = now
 	event.applyTo(c)
 	c.runDueTimers()

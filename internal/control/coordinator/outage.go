@@ -51,7 +51,7 @@ func (c *Coordinator) updateOutage() {
 	case !isSilent && c.isInOutage():
 		c.endOutage()
 	}
-	if c.isInOutage() {
+	if c.endOwnOutage(); c.isInOutage() {
 		c.mitigator.RecordPause(c.now.Add(-TickInterval), c.now)
 	}
 	if c.phase >= jobStarting {
@@ -71,6 +71,9 @@ func (c *Coordinator) hasSilentLink() bool {
 func (c *Coordinator) beginOutage(startUptime time.Duration) {
 	c.outage = &outage{startUptime: startUptime, pauseUptime: c.detector.uptime}
 	silence := c.detector.uptime - startUptime
+	if c.ownOutage != nil {
+		silence = min(silence, c.detector.uptime-c.ownOutage.endUptime) // The rest lies in the gap.
+	}
 	c.mitigator.RecordPause(c.now.Add(-silence), c.now)
 	action := "waits with the restore"
 	if c.isRunning() {
@@ -80,7 +83,9 @@ func (c *Coordinator) beginOutage(startUptime time.Duration) {
 	description := c.describeOutage()
 	// The coordinator's own host may be the one that is cut off.
 	message := fmt.Sprintf("the coordinator on %s %s: %s", c.job.Coordinator, action, description.FormatCause())
-	c.emit(&gangpb.Event{Type: gangpb.EventOutageStarted, Host: description.ListHosts()[0], Message: message})
+	if c.ownOutage == nil {
+		c.emit(&gangpb.Event{Type: gangpb.EventOutageStarted, Host: description.ListHosts()[0], Message: message})
+	}
 	// A cut only stalls, but a switchover that fails restarts the job.
 	if c.migration != nil && c.migration.isInterruptible() {
 		c.endOperation(c.migration, errOutage)
@@ -99,11 +104,7 @@ func (c *Coordinator) endOutage() {
 	if !c.ending.abnormalExitTime.IsZero() {
 		c.ending.abnormalExitTime = c.now
 	}
-	c.emit(&gangpb.Event{
-		Type:    gangpb.EventOutageEnded,
-		Message: fmt.Sprintf("the ranks continue after an outage of %v", duration.Round(100*time.Millisecond)),
-		Numbers: map[string]float64{"duration_seconds": duration.Seconds()},
-	})
+	c.reportOutageEnd(c.now, duration)
 }
 
 // describeOutage returns nil unless there is one.

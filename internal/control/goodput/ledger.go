@@ -2,7 +2,7 @@
 // It performs no I/O and reads no clock.
 //
 // Progress is the number of MPI calls. A disturbance, such as a save, has lost its duration less the
-// time that its calls take at the rate of the undisturbed time around it.
+// time that its calls take at the undisturbed rate of that phase of the program.
 package goodput
 
 import (
@@ -13,18 +13,13 @@ import (
 )
 
 const (
-	// A period has its own quiet rate, because programs have phases. It ends with that much quiet time,
-	// or at maxPeriodSeconds. With less than minQuietSeconds, the rate of the previous period holds.
-	periodQuietSeconds = 120
-	maxPeriodSeconds   = 1200
-	minQuietSeconds    = 2
-	// Less than trustedQuietSeconds at a job's start may be the time that the detector took to find noise that was already there.
-	trustedQuietSeconds = 20
 	// A rank that computes for this long without an MPI call, as when it initializes its fields, hides
 	// the job's progress.
 	maxCallGap = time.Second
 	// surveyInterval is that of the ranks' samples.
 	surveyInterval = 100 * time.Millisecond
+	// MinOutage is the least duration of an interval of Outage. A sample that is as long covers one.
+	MinOutage = time.Second
 )
 
 // Activity is what can slow the job at some time.
@@ -36,6 +31,8 @@ const (
 	Checkpoint
 	Migration
 	Noise
+	// Outage is time in which the coordinator itself did not run. The ranks may have, until they needed its host.
+	Outage
 	activityCount
 )
 
@@ -52,13 +49,6 @@ type Interval struct {
 	Load float64
 }
 
-// total is the sum of one activity's intervals in which progress was visible.
-type total struct {
-	seconds, callCount float64
-	// pauseSeconds is a part of seconds, and stallSeconds the detector's estimate of the loss.
-	pauseSeconds, stallSeconds float64
-}
-
 type rankState struct {
 	sample *stragglerpb.RankSample
 	// callGap is the CPU time outside MPI since the last call.
@@ -69,20 +59,22 @@ type rankState struct {
 
 // Ledger is the account of one incarnation. It is not safe for concurrent use.
 type Ledger struct {
-	// closed holds everything but the totals of the open period.
+	// closed holds everything but the open period.
 	closed *gangpb.TimeAccount
-	totals [activityCount]total
-	// quietRate is the calls a second of the last period that had enough quiet time, or 0.
-	quietRate float64
+	period period
+	// outageSegment has the latest interval of Outage in the period, or is nil.
+	outageSegment *segment
 	// undecidedSeconds is the time of the latest intervals with MayBeStalled.
 	undecidedSeconds float64
 	slowdowns        slowdownMeter
-	loads            loadMeter
 
 	ranks []rankState
 	// guestPIDs has the last MPI process of each rank.
 	guestPIDs []uint64
+	// activity, isPaused and loadLevel are those of the latest interval.
 	activity  Activity
+	isPaused  bool
+	loadLevel int
 	// isProgressVisible and directoryShare are from the last survey of ranks.
 	isProgressVisible bool
 	directoryShare    float64
@@ -93,7 +85,7 @@ type Ledger struct {
 func NewLedger(rankCount int, account *gangpb.TimeAccount) *Ledger {
 	closed := account.Add(nil)
 	closed.UnpausedSeconds = account.GetUnpausedTime().Seconds()
-	return &Ledger{closed: closed, ranks: make([]rankState, rankCount), guestPIDs: make([]uint64, rankCount)}
+	return &Ledger{closed: closed, period: period{open: &segment{}}, ranks: make([]rankState, rankCount), guestPIDs: make([]uint64, rankCount)}
 }
 
 // Observe records a sample, whose rank must be below the rank count. It keeps the message.
@@ -101,8 +93,9 @@ func (l *Ledger) Observe(sample *stragglerpb.RankSample) {
 	// Another program makes calls at another rate.
 	if pid := sample.GuestPid; pid != 0 && pid != l.guestPIDs[sample.Rank] {
 		l.guestPIDs[sample.Rank] = pid
-		if l.computeQuietRate() > 0 {
-			l.closePeriod(0)
+		if len(l.period.segments)+len(l.period.earlier) > 0 {
+			l.closePeriod()
+			l.period.earlier = nil
 		}
 	}
 	rank := &l.ranks[sample.Rank]
@@ -116,20 +109,31 @@ func (l *Ledger) Observe(sample *stragglerpb.RankSample) {
 	computeShare := func(nanoseconds int64) float64 { return max(0, min(float64(nanoseconds)/float64(elapsed), 1)) }
 	rank.sample, rank.mpiShare = sample, computeShare(sample.MpiNanoseconds-previous.MpiNanoseconds)
 	rank.directoryShare = computeShare(sample.DirectoryWaitNanoseconds - previous.DirectoryWaitNanoseconds)
-	callCount := sample.CallCount - previous.CallCount
-	if l.activity == Quiet && l.isProgressVisible {
-		// A wait for the CPU is a loss, and no computation.
-		delayShare := computeShare(sample.RunDelayNanoseconds - previous.RunDelayNanoseconds)
-		waitShare := rank.mpiShare + delayShare*(1-rank.mpiShare)
-		l.slowdowns.observe(time.Duration(elapsed).Seconds(), waitShare, rank.directoryShare, callCount, sample.StepCount-previous.StepCount)
-		l.loads.addCalls(float64(max(callCount, 0)))
+	callCount := max(0, sample.CallCount-previous.CallCount)
+	if rank.callGap += time.Duration(float64(elapsed) * min(1-rank.mpiShare, computeShare(sample.CpuNanoseconds-previous.CpuNanoseconds))); callCount > 0 {
+		rank.callGap = 0
 	}
-	if callCount <= 0 {
-		rank.callGap += time.Duration(float64(elapsed) * min(1-rank.mpiShare, computeShare(sample.CpuNanoseconds-previous.CpuNanoseconds)))
+	if !l.isProgressVisible {
 		return
 	}
-	if rank.callGap = 0; l.isProgressVisible {
-		l.totals[l.activity].callCount += float64(callCount)
+	if time.Duration(elapsed) >= MinOutage && l.outageSegment != nil {
+		l.outageSegment.totals[Outage].callCount += float64(callCount)
+		return
+	}
+	open := l.period.open
+	if open.totals[l.activity].callCount += float64(callCount); l.activity == Quiet {
+		open.loads[l.loadLevel].callCount += float64(callCount)
+	}
+	if l.isPaused {
+		return
+	}
+	// A wait for the CPU is a loss, and no computation.
+	waitShare := rank.mpiShare + computeShare(sample.RunDelayNanoseconds-previous.RunDelayNanoseconds)*(1-rank.mpiShare)
+	seconds, stepCount := time.Duration(elapsed).Seconds(), max(0, sample.StepCount-previous.StepCount)
+	open.workSeconds += seconds * max(0, 1-waitShare-rank.directoryShare)
+	open.callCount, open.stepCount = open.callCount+float64(callCount), open.stepCount+float64(stepCount)
+	if l.activity == Quiet {
+		l.slowdowns.observe(seconds, waitShare, rank.directoryShare, callCount, stepCount)
 	}
 }
 
@@ -149,7 +153,10 @@ func (l *Ledger) surveyRanks() {
 }
 
 // AddHold records time in which the ranks waited for an overdue checkpoint.
-func (l *Ledger) AddHold(duration time.Duration) { l.closed.HoldSeconds += duration.Seconds() }
+func (l *Ledger) AddHold(duration time.Duration) {
+	l.closed.HoldSeconds += duration.Seconds()
+	l.isPaused = true
+}
 
 // AddUnpausedTime advances the job's clock.
 func (l *Ledger) AddUnpausedTime(duration time.Duration) {
@@ -166,8 +173,14 @@ func (l *Ledger) Add(interval Interval) {
 	if l.surveyAge += interval.Duration; l.surveyAge >= surveyInterval {
 		l.surveyRanks()
 	}
-	l.activity = interval.Activity
-	seconds, sum := interval.Duration.Seconds(), &l.totals[interval.Activity]
+	if l.period.open.isComplete(len(l.ranks)) {
+		if l.period.closeSegment(); l.period.isComplete() {
+			l.closePeriod()
+		}
+	}
+	l.activity, l.isPaused, l.loadLevel = interval.Activity, interval.IsPaused, getLoadLevel(interval.Load)
+	open := l.period.open
+	seconds, sum := interval.Duration.Seconds(), &open.totals[interval.Activity]
 	if interval.Wait == Stalled {
 		l.slowdowns.open = window{}
 	}
@@ -188,47 +201,20 @@ func (l *Ledger) Add(interval Interval) {
 	}
 	sum.seconds += seconds
 	sum.stallSeconds += stallSeconds
-	if interval.Activity == Quiet {
-		l.loads.addTime(seconds, interval.Load)
-		isFirstPeriod := l.quietRate == 0
-		lostSeconds := min(l.slowdowns.add(seconds, len(l.ranks), isFirstPeriod), sum.seconds)
-		sum.seconds -= lostSeconds
-		l.closed.UnexplainedSeconds += lostSeconds
+	if interval.Activity == Outage {
+		l.outageSegment, l.slowdowns.open = open, window{hasOutage: true}
+		return
 	}
-	if min(l.totals[Quiet].seconds, l.loads.sumUnloadedSeconds()) >= periodQuietSeconds || l.sumSeconds() >= maxPeriodSeconds {
-		l.closePeriod(l.computeQuietRate())
+	if open.runSeconds += seconds; interval.Activity == Quiet {
+		open.quietSeconds, open.loadSeconds = open.quietSeconds+seconds, open.loadSeconds+seconds*interval.Load
+		open.loads[l.loadLevel].seconds += seconds
+		isFirstPeriod := len(l.period.earlier) == 0
+		l.closed.UnexplainedSeconds += l.period.removeNewest(Quiet, l.slowdowns.add(seconds, len(l.ranks), isFirstPeriod))
 	}
 }
 
-func (l *Ledger) closePeriod(quietRate float64) {
-	l.closed, l.quietRate, l.totals = l.ComputeAccount(), quietRate, [activityCount]total{}
-	l.loads.closePeriod()
-}
-
-func (l *Ledger) sumSeconds() (seconds float64) {
-	for _, t := range l.totals {
-		seconds += t.seconds
-	}
-	return seconds
-}
-
-func (l *Ledger) computeQuietRate() float64 {
-	if quiet := l.totals[Quiet]; quiet.seconds >= minQuietSeconds {
-		return max(quiet.callCount/quiet.seconds, l.loads.computeUnloadedRate())
-	}
-	return l.quietRate
-}
-
-func (l *Ledger) computeLoss(activity Activity) float64 {
-	t, rate := l.totals[activity], l.computeQuietRate()
-	// Noise that lasts for a whole period may have slowed the quiet rate of the previous one too.
-	if rate == 0 || activity == Noise && l.totals[Quiet].seconds < minQuietSeconds {
-		return t.pauseSeconds + t.stallSeconds
-	}
-	if l.totals[Quiet].seconds < trustedQuietSeconds && l.quietRate == 0 {
-		return max(t.pauseSeconds+t.stallSeconds, t.seconds-t.callCount/rate)
-	}
-	return max(t.pauseSeconds, t.seconds-t.callCount/rate)
+func (l *Ledger) closePeriod() {
+	l.closed, l.period, l.outageSegment = l.closed.Add(l.period.computeAccount()), l.period.beginNext(), nil
 }
 
 // GetRunTime returns the TimeAccount.GetRunTime of ComputeAccount.
@@ -236,12 +222,7 @@ func (l *Ledger) GetRunTime() time.Duration { return l.closed.GetRunTime() }
 
 // ComputeAccount returns the account so far. The losses of the open period can still change.
 func (l *Ledger) ComputeAccount() *gangpb.TimeAccount {
-	open := &gangpb.TimeAccount{
-		CheckpointSeconds: l.computeLoss(Checkpoint), MigrationSeconds: l.computeLoss(Migration), StragglerSeconds: l.computeLoss(Noise),
-	}
-	if l.totals[Quiet].seconds >= minQuietSeconds {
-		open.StragglerSeconds += l.computeLoss(Quiet)
-	}
-	open.ProductiveSeconds = l.undecidedSeconds + max(0, l.sumSeconds()-open.CheckpointSeconds-open.MigrationSeconds-open.StragglerSeconds)
+	open := l.period.computeAccount()
+	open.ProductiveSeconds += l.undecidedSeconds
 	return l.closed.Add(open)
 }

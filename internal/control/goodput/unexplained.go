@@ -24,6 +24,8 @@ const (
 type window struct {
 	seconds                                              float64
 	sampledSeconds, computeSeconds, callCount, stepCount float64
+	// hasOutage: samples of an outage, which arrive before and after it, may be among them.
+	hasOutage bool
 }
 
 // phase is a part of the program with the same computation for each call.
@@ -79,7 +81,7 @@ func (m *slowdownMeter) add(seconds float64, rankCount int, mayRevise bool) (los
 	if w.seconds < minWindowSeconds || w.stepCount < minWindowStepCount*float64(rankCount) && w.seconds < maxWindowSeconds {
 		return 0
 	}
-	if m.open = (window{}); w.callCount == 0 || w.computeSeconds <= 0 || w.stepCount < 2*float64(rankCount) {
+	if m.open = (window{}); w.hasOutage || w.callCount == 0 || w.computeSeconds <= 0 || w.stepCount < 2*float64(rankCount) {
 		return 0
 	}
 	current := phase{computeSecondsPerCall: w.computeSeconds / w.callCount, computeShare: w.computeSeconds / w.sampledSeconds, seconds: w.seconds}
