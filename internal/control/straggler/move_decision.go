@@ -121,13 +121,13 @@ func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit 
 		isStrong := min(e.worst.StallShare, e.stall.Seconds()/now.Sub(e.onset).Seconds()) >= strongStallShare
 		isDistinct := isStrong || !m.isTransferring || m.isMovingFrom(host) || now.Sub(e.start) >= minSaveEpisodeAge
 		switch age := now.Sub(e.onset); {
-		case isStrong && e.worst.Cause == detection.CauseCPU && e.worst.IsDedicated && !e.worst.IsUntimed:
+		case isStrong && e.worst.Cause == detection.CauseCPU && e.worst.IsDedicated && !e.worst.IsUpperBound:
 			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
 		case isDistinct && e.worst.HasVisibleSource && loss.IsSignificant:
 			return moveBenefit{episode: e, lossShare: min(loss.Share, e.worst.StallShare)}
 		case isDistinct && e.worst.Cause == detection.CauseCPU && !loss.IsKnown:
 			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
-		case e.worst.IsUntimed && loss.IsKnown && !loss.IsSignificant:
+		case e.worst.IsUpperBound && loss.IsKnown && !loss.IsSignificant:
 		case age >= m.background.getUnusualAge(e.onset) && (isDistinct && loss.IsSignificant || age >= maxUnusualAge) && e.stall.Seconds() >= detection.MinStallShare*age.Seconds():
 			return moveBenefit{episode: e, lossShare: e.stall.Seconds() / age.Seconds()}
 		}

@@ -217,7 +217,7 @@ func (r *rankHistory) buildFinding(now time.Time, rank int, quietBusyShare float
 	stallShare, isUpperBound := r.estimateStall(quietBusyShare, isTransferring)
 	return Finding{
 		Rank: rank, Host: r.host.name, Cause: r.loss.cause, Onset: now.Add(-toDuration(min(r.suspicion.total[elapsed], r.sumSpans(windowSpanCount)[elapsed]))),
-		LostShare: r.loss.share, StallShare: stallShare, IsUntimed: isUpperBound,
+		LostShare: r.loss.share, StallShare: stallShare, IsUpperBound: isUpperBound,
 		IsOngoing: r.isOngoing, IsDedicated: r.sample.GetDedicatedCpus(),
 		HasVisibleSource: r.loss.cause != CauseSlowHost && (r.loss.cause != CauseMemory || r.host.onset != nil),
 		rates:            r.window, probeRatio: r.window.getProbeRatio(r.quiet),

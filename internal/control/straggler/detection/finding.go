@@ -51,8 +51,8 @@ type Finding struct {
 	// IsOngoing: the noise has not ended as of the newest sample.
 	IsOngoing   bool
 	IsDedicated bool
-	// IsUntimed: the rank's timing does not show its slack, so StallShare is an upper bound.
-	IsUntimed bool
+	// IsUpperBound: the rank's timing does not show its slack, so StallShare may be too high.
+	IsUpperBound bool
 	// HasVisibleSource: the host's counters show the work that causes the loss.
 	HasVisibleSource bool
 

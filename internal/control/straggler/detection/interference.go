@@ -29,7 +29,9 @@ func (u usage) getPollingDelay() float64 {
 }
 
 // getBusy returns the time in which the rank did not wait for other ranks.
-func (u usage) getBusy() float64 { return min(1, 1-u[insideMPI]+u.getWakeUpDelay()+u.getPollingDelay()) }
+func (u usage) getBusy() float64 {
+	return min(1, 1-u[insideMPI]+u.getWakeUpDelay()+u.getPollingDelay())
+}
 
 // getWork returns the time that the rank needed for its own work, had it never been in a run
 // queue. That includes steal time, which is known only for a host, in steps of 10 ms.
