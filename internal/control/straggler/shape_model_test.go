@@ -151,9 +151,10 @@ func (j *shapedJob) decide() {
 	now := traceStart.Add(j.now)
 	actions, events := j.mitigator.Decide(now, 5*time.Second)
 	for _, event := range events {
-		if event.Type == gangpb.EventStragglerDetected {
+		switch event.Type {
+		case gangpb.EventStragglerDetected:
 			j.detections = append(j.detections, naming{j.now, int(event.GetRank())})
-		} else if event.Type == gangpb.EventMitigationAssessed {
+		case gangpb.EventMitigationAssessed:
 			j.results = append(j.results, event.Labels["result"])
 		}
 	}
