@@ -158,6 +158,22 @@ func TestStandbyReplacesARepairAndKeepsItsHostUntilTheRestart(t *testing.T) {
 	}
 }
 
+func TestRepairEndsWhenTheSilentHolderReturns(t *testing.T) {
+	h := newHarness(t, 4)
+	job := h.runWithWorkAtRisk(newSpec(4))
+	holder := h.agents[job.GetRanks()[3].GetHost()]
+	holder.state = agentPaused
+	h.advance(5 * time.Second)
+	if len(listCalls[*gangpb.CopyImageRequest](h)) == 0 {
+		t.Fatal("no copy is in progress during the silence, expected repairs")
+	}
+	holder.state = agentRunning
+	h.advance(2 * time.Second)
+	if calls := listCalls[*gangpb.CopyImageRequest](h); len(calls) != 0 {
+		t.Errorf("the copies are %v after the holder has returned, expected none", calls)
+	}
+}
+
 func TestOnlyAReportFromAfterTheDeadlineEndsTheWaitForALink(t *testing.T) {
 	for _, linkReturns := range []bool{false, true} {
 		h := newHarness(t, 4)

@@ -67,6 +67,8 @@ type imageCopy struct {
 	stores []storeInstance
 	// isUrgent marks the copy for a planned restart.
 	isUrgent bool
+	// replacesHolder marks a repair of an image that had too few holders. It ends if one of those returns.
+	replacesHolder bool
 }
 
 // findImage returns nil if the job no longer needs the image.
@@ -219,7 +221,8 @@ func (c *Core) listRepairedImages(j *job, reader string) (repaired []*gangpb.Ima
 func (r *repairer) cancelObsoleteCopies() {
 	isUp := func(name string) bool { return r.hostsByName[name] != nil && !r.hostsByName[name].isAbsent() }
 	r.cancelCopies(func(pending *imageCopy) bool {
-		isUseful, sources := r.jobsByID[pending.job.GetId()] != nil && pending.findImage() != nil, pending.hosts[1:]
+		image, sources := pending.findImage(), pending.hosts[1:]
+		isUseful := r.jobsByID[pending.job.GetId()] != nil && image != nil && (!pending.replacesHolder || r.needsRepair(image))
 		return !isUseful || !isUp(pending.hosts[0]) || len(sources) > 0 && !slices.ContainsFunc(sources, isUp)
 	})
 }
@@ -282,11 +285,11 @@ func (r *repairer) startRepair(targets repairTargets, j *job, key imageKey, imag
 	if selected == nil {
 		j.disk.lacksRepairRoom = j.disk.lacksRepairRoom || len(busy) == 0
 	} else if r.needsRepair(image) || selected.Rack != request.SourceRack && !slices.Contains(request.AvoidHosts, selected.Name) {
-		r.startCopy(j, key, image, r.hostsByName[selected.Name], sources)
+		r.startCopy(j, key, image, r.hostsByName[selected.Name], sources).replacesHolder = r.needsRepair(image)
 	}
 }
 
-func (r *repairer) startCopy(j *job, key imageKey, image *gangpb.SavedImage, destination *host, sources []string) {
+func (r *repairer) startCopy(j *job, key imageKey, image *gangpb.SavedImage, destination *host, sources []string) *imageCopy {
 	pending := &imageCopy{job: j, image: key, hosts: append([]string{destination.name}, sources...), isUrgent: destination == r.findStandbyHost(j, key, image)}
 	available := &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes()}
 	pending.stores = []storeInstance{destination.getStoreInstance()}
@@ -302,6 +305,7 @@ func (r *repairer) startCopy(j *job, key imageKey, image *gangpb.SavedImage, des
 	pending.call = r.startCall(destination, message, timeout, func(result CallResult) { r.completeCopy(pending, destination, result) })
 	r.copies = append(r.copies, pending)
 	r.markDiskChargesStale(j)
+	return pending
 }
 
 func (r *repairer) completeCopy(pending *imageCopy, destination *host, result CallResult) {
