@@ -1,6 +1,8 @@
 # Updates under a lock
 
-**Problem.** A lock in a live base holds only within one job. The output reported a conflict if a file had changed after the job's first *write*. Another job's output that arrived between
+[Claims](claims.md) now exclude one user's jobs that publish. This detection covers all other writers.
+
+**Problem.** A lock in a live base held only within one job. The output reported a conflict if a file had changed after the job's first *write*. Another job's output that arrived between
 the *read* and that write was taken for the version that the job had started from, and was overwritten silently.
 
 | Option | Verdict |

@@ -23,6 +23,9 @@ func (c *Core) CallForJob(caller string, request *gangpb.CallForJobRequest) (*ga
 	if err != nil {
 		return nil, err
 	}
+	if result := c.answerClaimCall(parent, request.GetCall()); result != nil {
+		return &gangpb.JobCallResult{Claim: result}, nil
+	}
 	owner := parent.GetOwner()
 	if parent.GetSpec().GetSlurm() == nil || slices.ContainsFunc(c.revocations, func(revocation *gangpb.Revocation) bool {
 		holder := revocation.GetHolder()

@@ -19,6 +19,7 @@ type jobSet struct {
 	lastJobNumber uint64
 	// staleDiskJobs wait for refreshDiskCharges.
 	staleDiskJobs []*job
+	claims        claimTable
 }
 
 // findJob resolves an ID, a name or a number. A name selects the caller's newest job that has it, or else,

@@ -93,6 +93,7 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		OnFailure:          func(err error) { j.recordDirectoryFailure(description, err) },
 		OnFatal:            j.recordFatalFailure,
 		PublishedPaths:     GetPublishedPaths(description.Spec),
+		Arbiter:            j.newArbiter(),
 		TracksCloses:       description.MayPublish(),
 	})
 	image.WaitForSources()

@@ -37,7 +37,7 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	addedContents, warnings := additions.addToTree(current)
 	finder := FindChanges(current, manifest, ChangeOptions{RestoredInputs: restoredInputs, IsOmitted: current.IsCurrentFollower})
 	removed.addToListing(current, &finder.Changes)
-	finder.Changes.Warnings = slices.Concat(removed.keepPrivateSources(&finder.Changes), finder.Changes.Warnings, warnings)
+	finder.Changes.Warnings = slices.Concat(current.describeContestedDirectories(), removed.keepPrivateSources(&finder.Changes), finder.Changes.Warnings, warnings)
 	finder.Changes.Superseded, finder.Changes.DirectoryMoves = current.listSupersededVersions(), current.directoryMoves
 	if additions.Publication != nil {
 		additions.Publication.selectEntries(current, finder, removed)

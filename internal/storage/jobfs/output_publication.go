@@ -119,7 +119,7 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder, removed
 		}
 	}
 	if !p.IsFinal {
-		p.deferEntries(planned, max(p.Sequence, current.publishedSequence), current.allPathsSequence > 0)
+		p.deferEntries(planned, max(p.Sequence, current.publishedSequence), current)
 		changes.Warnings, changes.DefersRemovals = nil, p.Result.BlockingPath != ""
 	}
 	changes.IsOrdered = true
@@ -144,7 +144,7 @@ func (p *Publication) selectEntries(current *Tree, finder *changeFinder, removed
 }
 
 // deferEntries leaves out the files that have lost their closed version and what follows them, and cuts those that were only appended to.
-func (p *Publication) deferEntries(planned []*plannedEntry, published uint64, sendsMessages bool) {
+func (p *Publication) deferEntries(planned []*plannedEntry, published uint64, current *Tree) {
 	var blocking *plannedEntry
 	blockedSequence, lastClosed := uint64(math.MaxUint64), uint64(0)
 	for _, e := range planned {
@@ -159,7 +159,7 @@ func (p *Publication) deferEntries(planned []*plannedEntry, published uint64, se
 			blocking, blockedSequence = e, first
 		}
 	}
-	isAwaited := blocking != nil && (lastClosed >= blockedSequence || sendsMessages)
+	isAwaited := blocking != nil && (max(lastClosed, current.claimSequence) >= blockedSequence || current.allPathsSequence > 0)
 	if blocking == nil || isAwaited && p.PublishesOpenFiles {
 		return
 	}

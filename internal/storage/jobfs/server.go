@@ -42,6 +42,8 @@ type ServerConfig struct {
 	// PublishedPaths call for a cut when they change. TracksCloses lets WaitForPublication work without any.
 	PublishedPaths PublishedPaths
 	TracksCloses   bool
+	// Arbiter, if set, lets only one job win a mkdir, a rename or a lock in the published paths of a live base.
+	Arbiter Arbiter
 	// AdmitWrite, if set, may refuse a write to that file, which is then a storage error.
 	AdmitWrite diskspace.AdmitFunc
 	Logger     *slog.Logger
@@ -74,6 +76,7 @@ type Server struct {
 	splitPipes       map[*Inode]*splitPipe
 
 	publication publicationState
+	claims      claimState
 
 	lockedInodes map[*Inode]struct{}
 	// baseLocks has those in live bases.
@@ -111,6 +114,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 	s := &Server{
 		namespace:          Inode{number: wire.NamespaceInode},
 		config:             config,
+		claims:             claimState{timeout: arbiterTimeout, locks: map[uint64]*lockClaim{}},
 		tree:               loaded,
 		sessions:           map[*session]struct{}{},
 		baseLocks:          map[*Inode]struct{}{},
@@ -162,6 +166,10 @@ func (s *Server) continueFrom(ctx context.Context, image sparse.Reader, saved *j
 		return err
 	}
 	s.restorePublication()
+	if s.config.Arbiter != nil && s.tree.HasLiveBase {
+		s.restorePlaceholders()
+		s.restoreLockClaims()
+	}
 	return nil
 }
 

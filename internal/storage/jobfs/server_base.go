@@ -64,6 +64,8 @@ type baseResults struct {
 	searches map[livebase.Search]searchResult
 	// movingDirectories is the stack of those whose new paths findRenamedDirectory is looking up.
 	movingDirectories []*Inode
+	// claim is the newest that claimName has requested, or nil.
+	claim *nameClaim
 }
 
 // convertBaseError returns what the guest would have got from the host's file system.
@@ -103,8 +105,9 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.Base, publication: s.publication.published}, query.node.Base.getPath(), query.node.Base.file
 	c.base.byQuery[query] = result
 	c.base.pendingCount++
-	whiteouts := query.listDirectoryWhiteouts()
+	whiteouts, lostNames := query.listDirectoryWhiteouts(), s.listLostNames(query)
 	go func() {
+		lostNames = s.confirmLostNames(lostNames)
 		statuses, entries, err := []*livebase.Status{nil}, map[string]*livebase.Status(nil), error(nil)
 		switch reader := s.config.Base; {
 		case file != nil:
@@ -138,6 +141,7 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 		result.lacksMark = lacksMark
 		if result.isDone, result.entries, result.disprovedWhiteouts, result.err = true, entries, whiteouts, err; err == nil {
 			result.status = statuses[0]
+			result.applyLostNames(truePath, lostNames)
 		}
 		s.finishBaseTask(c)
 	}()

@@ -117,7 +117,10 @@ func applyLock(locks []heldLock, requested heldLock) []heldLock {
 func (s *Server) storeLocks(node *Inode, locks []heldLock) {
 	sharing := node.getSharing()
 	s.lockCount += len(locks) - len(sharing.locks)
-	sharing.locks = locks
+	hadClaimedLock := sharing.lockClaim != nil && node.hasClaimedLock()
+	if sharing.locks = locks; hadClaimedLock && !node.hasClaimedLock() {
+		s.recordUnlock(node)
+	}
 	s.lockedInodes[node] = struct{}{}
 	if len(locks) == 0 {
 		delete(s.lockedInodes, node)
@@ -136,6 +139,9 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 	requested, sharing := newRequestedLock(c.mount, request), c.node.getSharing()
 	conflict, hasConflict := findConflict(sharing.locks, requested)
 	if !hasConflict {
+		if err := s.claimLock(c, requested); err != nil {
+			return err
+		}
 		c.isFirstLock = c.isFirstLock || len(sharing.locks) == 0 && requested.kind != jobfspb.Lock_TYPE_UNLOCKED
 		locks := applyLock(sharing.locks, requested)
 		if len(locks) > len(sharing.locks) && s.lockCount >= maxLockCount {
@@ -143,7 +149,12 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 		}
 		// The lock is held while the call is deferred, so that a cancellation need not find it.
 		if s.storeLocks(c.node, locks); c.isFirstLock {
+			if err := s.refreshLockedFile(c); err != nil {
+				return err
+			}
 			return s.recordLockedDescriptors(c)
+		} else if requested.start == sqliteReservedByte && requested.needsClaim() {
+			return s.checkTransaction(c, requested)
 		}
 		return nil
 	}

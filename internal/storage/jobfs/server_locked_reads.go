@@ -10,7 +10,7 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
-// A lock in a live base excludes no other job, so a file can change between the job's read and its write. While the job holds such a
+// A lock in a live base excludes only the jobs that share its claim, so a file can change between the job's read and its write. While the job holds such a
 // lock, the tree has the versions that it has read. The first change of another version is a conflict. See journal/locked-updates.md.
 
 const (
@@ -57,6 +57,9 @@ func (s *Server) recordLockedDescriptors(c *call) error {
 func (s *Server) recordLockedRead(node *Inode) {
 	if len(s.baseLocks) == 0 || !dirformat.IsRegular(node.Mode) {
 		return
+	}
+	if node.hasOnlyAppends() && !node.isPublishedVersion() {
+		s.recordGuardedChange(node.getParent()) // The next holder may count the lines too.
 	}
 	for _, entry := range node.Links {
 		jobPath := entry.getJobPath()

@@ -114,6 +114,10 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	if err := cmp.Or(s.checkNewEntry(c, c.node, create.Name), s.tree.checkPutIsNew(c.node, create.Name)); err != nil {
 		return err
 	}
+	isContested, err := s.claimMkdir(c, create)
+	if err != nil {
+		return err
+	}
 	if err := prepareChange(c, s.tree.appendFollowerInodes(c.node, create.Name, c.node)...); err != nil {
 		return err
 	}
@@ -122,7 +126,9 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	node.inheritGroup(c.node)
 	s.tree.beginEntryChange(c.node, string(create.Name))
 	s.tree.attachBase(s.tree.addLink(c.node, string(create.Name), node, now))
-	s.updateFollowers(c.node, create.Name, now)
+	if s.updateFollowers(c.node, create.Name, now); isContested {
+		s.tree.addContestedDirectory(node)
+	}
 	if !dirformat.IsRegular(node.Mode) {
 		s.recordNewName(c.node, create.Name)
 	} else {
@@ -223,6 +229,7 @@ func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
 		return err
 	}
 	s.tree.forgetLockedAbsence(entry)
+	s.removePlaceholder(entry)
 	s.tree.beginEntryChange(c.node, entry.Name)
 	s.recordRemoval(entry)
 	s.tree.removeLink(entry, time.Now().UnixNano())
@@ -251,6 +258,9 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	if err := cmp.Or(s.checkRename(c, rename, moved, newParent, replaced), s.tree.checkPutIsNew(c.node, rename.Name)); err != nil || moved == replaced {
 		return err
 	}
+	if err := s.claimRename(c, source); err != nil {
+		return err
+	}
 	s.tree.forgetLockedAbsence(source)
 	baseDirectories, err := s.copyRenamedFromBase(c, rename, moved, replaced)
 	if err != nil {
@@ -272,6 +282,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	for _, directory := range baseDirectories {
 		s.tree.importDirectory(directory)
 	}
+	s.removePlaceholder(source)
 	s.tree.beginEntryChange(c.node, source.Name)
 	s.tree.recordInputRename(source)
 	s.tree.beginEntryChange(newParent, string(rename.NewName))

@@ -133,6 +133,7 @@ func (s *Server) recordEvent(entries ...*Link) {
 
 // recordNewName follows the creation of an entry, or the renaming of something onto it.
 func (s *Server) recordNewName(directory *Inode, name []byte) {
+	s.recordGuardedChange(directory)
 	if entry := directory.Children.ByName[string(name)]; s.publication.isTracking {
 		if entry.Child.closeState.isOpen && entry.Child.closeState.sequence == 0 {
 			s.tree.takeSequence() // The file is not complete yet.
@@ -145,6 +146,7 @@ func (s *Server) recordNewName(directory *Inode, name []byte) {
 
 // recordRemoval precedes the removal of entry, or its renaming.
 func (s *Server) recordRemoval(entry *Link) {
+	s.recordGuardedChange(entry.Parent)
 	// A file that no snapshot has had cannot have been published.
 	if s.publication.isTracking && (s.publication.saved == 0 || entry.sequence <= s.publication.saved) {
 		s.recordEvent(entry)
@@ -194,6 +196,7 @@ func (s *Server) recordContentChange(c *call, node *Inode, start, previousSize u
 	if !s.publication.isTracking {
 		return
 	}
+	s.recordGuardedWrite(node)
 	state := &node.closeState
 	if state.changeSequence = s.tree.takeSequence(); start < previousSize {
 		state.rewriteSequence = state.changeSequence
@@ -216,7 +219,7 @@ func isLogEntry(entry *Link, logs []string) bool {
 
 // recordAttributeChange follows a change of the mode, group or times of node.
 func (s *Server) recordAttributeChange(node *Inode) {
-	switch {
+	switch s.recordGuardedChange(node.getParent()); {
 	case !s.publication.isTracking:
 	case node.Children != nil:
 		// Its sequence would make all its contents new.
@@ -376,7 +379,7 @@ func (s *Server) WaitForPublication(ctx context.Context, onDemand func()) error 
 		}
 	}
 	awaited := p.lastClose
-	p.awaited = awaited
+	p.awaited = max(p.awaited, awaited)
 	for p.published < awaited {
 		advanced := p.advanced
 		s.mu.Unlock()

@@ -49,6 +49,8 @@ type call struct {
 	hasCollectedChanges, hasOtherWriter bool
 	// isFirstLock is set once the call has locked a file that had no lock.
 	isFirstLock bool
+	// lock is the progress of a lock request in a directory that other jobs share.
+	lock sharedLockProgress
 	// commandCount is the number of mount commands that the call waits for.
 	commandCount int
 	// isApplied is set once the call has its result. It is not executed again.

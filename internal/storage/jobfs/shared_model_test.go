@@ -71,6 +71,7 @@ type sharedJob struct {
 	name     string
 	mount    TestMount
 	sequence uint64
+	claims   *testArbiter
 }
 
 // sharedModel has two jobs and a user in one directory.
@@ -85,9 +86,10 @@ type sharedModel struct {
 func startSharedModel(t *testing.T, seed uint64, input string) *sharedModel {
 	m := &sharedModel{T: t, random: rand.New(rand.NewPCG(seed, 2)), base: t.TempDir()}
 	RunOnHost(m.base, input)
+	claims := &testClaims{holders: map[uint64]*testArbiter{}, sequences: map[uint64]uint64{}}
 	for _, name := range []string{"north", "south"} {
-		j := &sharedJob{TestJob: StartLiveJob(t, m.base), name: name}
-		j.publishedPaths = PublishedPaths{All: true}
+		j := &sharedJob{TestJob: StartLiveJob(t, m.base), name: name, claims: &testArbiter{testClaims: claims}}
+		j.publishedPaths, j.arbiter = PublishedPaths{All: true}, j.claims
 		j.restart()
 		m.jobs = append(m.jobs, j)
 	}
@@ -129,6 +131,7 @@ func (m *sharedModel) publish(j *sharedJob, isFinal, isKilled bool) {
 	Check(written.err)
 	m.warnings, j.sequence = append(m.warnings, written.warnings...), publication.Result.Sequence
 	j.server.RecordPublication(j.sequence, UnwrittenVersions{})
+	j.recordPublication(m.jobs)
 	j.waitForCaches()
 }
 
@@ -243,6 +246,11 @@ func TestRandomRacesLoseNoRecord(t *testing.T) {
 	for seed := range *sharedSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := startSharedModel(t, seed, "mkdir d; touch lock; echo old | tee a b d/a")
+			// Without an arbiter, as for the jobs of two users, a lock excludes no other job.
+			for _, j := range m.jobs {
+				j.arbiter = nil
+				j.restart()
+			}
 			var records []string
 			writers := map[*sharedJob]*recordWriter{m.jobs[0]: {}, m.jobs[1]: {}}
 			closeDescriptors := func(w *recordWriter) {

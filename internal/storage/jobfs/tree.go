@@ -111,6 +111,9 @@ type Tree struct {
 	formerOutputs formerOutputs
 	// putReceipts is jobfspb.Tree.PutReceipts. Snapshots share its elements.
 	putReceipts []uint64
+	// These are the fields of jobfspb.Tree.
+	claimSequence        uint64
+	contestedDirectories []*jobfspb.ContestedDirectory
 	// lostDirectories is not saved.
 	lostDirectories lostDirectories
 }

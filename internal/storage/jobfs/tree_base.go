@@ -211,7 +211,10 @@ func (t *Tree) importLink(entry *Link, version *jobfspb.Entry) {
 	if !entry.isBase {
 		return
 	}
-	t.importDirectory(entry.Parent)
+	if t.importDirectory(entry.Parent); entry.Child.isPlaceholder() {
+		t.adoptPlaceholder(entry)
+		return
+	}
 	input := proto.CloneOf(version)
 	input.Path, input.FirstChangeTime = []byte(path.Join(entry.Parent.GetJobPath(), entry.Name)), time.Now().UnixNano()
 	input.SourceSymlinkTarget, input.WasRead = input.SymlinkTarget, entry.Child.live.GetWasRead()
@@ -354,9 +357,9 @@ func (n *Inode) canRepresent(status *livebase.Status) bool {
 }
 
 // isIdentifiedByPath reports whether n is a directory that stands for whichever the base has at its path. It is one
-// with state of the job, or one that this server has not looked up yet.
+// with state of the job, a placeholder, or one that this server has not looked up yet.
 func (n *Inode) isIdentifiedByPath() bool {
-	return n.Children != nil && (!n.isBaseOnly() || n.Links[0].baseSequence == 0 || len(n.Children.Whiteouts) > 0)
+	return n.Children != nil && (!n.isBaseOnly() || n.isPlaceholder() || n.Links[0].baseSequence == 0 || len(n.Children.Whiteouts) > 0)
 }
 
 // applyStatus gives node the attributes of the base's file at truePath. An imported directory takes only the time of a new change.

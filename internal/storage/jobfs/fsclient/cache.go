@@ -19,6 +19,8 @@ const (
 // blockKey identifies immutable contents, so a cached block never needs invalidation.
 type blockKey struct {
 	inode, version, index uint64
+	// modificationTime tells the versions apart if a lock has moved the inode to a newer file, whose count begins again.
+	modificationTime int64
 }
 
 type cachedBlock struct {

@@ -71,6 +71,7 @@ type Mount struct {
 	renameCount atomic.Int64
 	// seenDirectories contains at least the directories that the kernel has looked up.
 	seenDirectories inodeFilter
+	checkedNames    checkedNames
 	detachOnce      sync.Once
 	unmountOnce     sync.Once
 	unmountErr      error

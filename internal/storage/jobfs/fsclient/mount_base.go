@@ -6,8 +6,6 @@ import (
 	"path"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
@@ -17,7 +15,9 @@ import (
 
 // directFile is this host's descriptor of an open file of a live base. The zero value is not opened yet.
 type directFile struct {
-	once sync.Once
+	// openMu is held during an opening, and guards reference. That changes if a lock moves the inode to a newer file.
+	openMu    sync.Mutex
+	reference *jobfspb.BaseReference
 	// file is nil if the host has another file at the path. The server has the right one open.
 	mu       sync.Mutex
 	file     *os.File
@@ -25,22 +25,32 @@ type directFile struct {
 }
 
 func (d *directFile) open(ctx context.Context, reader *livebase.Reader, reference *jobfspb.BaseReference) *os.File {
-	d.once.Do(func() {
+	d.openMu.Lock()
+	defer d.openMu.Unlock()
+	if d.reference == nil || d.reference.Inode != reference.Inode || d.reference.BirthTime != reference.BirthTime {
+		d.reference = reference
 		opened, err := reader.Open(ctx, string(reference.Path))
-		if err != nil {
-			return
-		}
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if d.isClosed || !livebase.IsSameFile(reference, opened.Status) {
+		if err == nil && !livebase.IsSameFile(reference, opened.Status) {
 			go opened.Close()
-		} else {
-			d.file = opened.File
+			opened = livebase.File{}
 		}
-	})
+		d.replaceFile(opened.File)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.file
+}
+
+// replaceFile takes a file that may be nil.
+func (d *directFile) replaceFile(file *os.File) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.isClosed {
+		d.file, file = file, d.file
+	}
+	if file != nil {
+		go file.Close()
+	}
 }
 
 // close does not wait for the file system.
@@ -83,10 +93,10 @@ func (m *Mount) confirmOnHost(leased *jobfspb.Attributes, use func(*jobfspb.Attr
 }
 
 // confirmAbsence answers the lookup of a name that the job does not have, unless this host's base has it now.
-func (m *Mount) confirmAbsence(request fusedev.Request, name []byte, askServer func()) {
+func (m *Mount) confirmAbsence(request fusedev.Request, name []byte, replyAbsence, askServer func()) {
 	switch directory, reader := m.connection.getLease(request.NodeId).attributes, m.client.config.Base; {
 	case directory != nil && directory.Base == nil:
-		request.ReplyStatus(unix.ENOENT)
+		replyAbsence()
 	case directory == nil || reader == nil:
 		askServer()
 	default:
@@ -94,7 +104,7 @@ func (m *Mount) confirmAbsence(request fusedev.Request, name []byte, askServer f
 			// Only the server knows where the base is if this host lacks the directory.
 			statuses, err := reader.Stat(m.ctx, string(directory.Base.Path), path.Join(string(directory.Base.Path), string(name)))
 			if err == nil && statuses[0] != nil && livebase.IsSameFile(directory.Base, statuses[0]) && statuses[1] == nil {
-				request.ReplyStatus(unix.ENOENT)
+				replyAbsence()
 			} else {
 				askServer()
 			}

@@ -86,11 +86,30 @@ func (m *Mount) lookUpName(request fusedev.Request, message []byte) {
 		return
 	}
 	fixedPath := m.client.fixedDirectories.findPath(request.NodeId, name)
-	reply := func(attributes *jobfspb.Attributes) { m.replyLookup(request, attributes, fixedPath) }
+	// It takes nil for a missing name.
+	reply := func(attributes *jobfspb.Attributes) {
+		if m.tracksCloses {
+			m.checkedNames.recordLookup(request.NodeId, name, attributes.GetMode())
+		}
+		if attributes == nil {
+			request.ReplyStatus(unix.ENOENT)
+		} else {
+			m.replyLookup(request, attributes, fixedPath)
+		}
+	}
 	askServer := func() {
 		remote := m.newRequest(request)
 		remote.Operation = &jobfspb.Request_Lookup{Lookup: name}
-		m.forwardRequest(request, remote, func(response *jobfspb.Response) { reply(response.Inode.GetAttributes()) })
+		m.connection.send(remote, nil, func(response *jobfspb.Response, _ []byte) {
+			switch errno := unix.Errno(response.Errno); errno {
+			case 0:
+				reply(response.Inode.GetAttributes())
+			case unix.ENOENT:
+				reply(nil)
+			default:
+				request.ReplyStatus(errno)
+			}
+		})
 	}
 	switch attributes, isKnown := m.connection.lookUpLeased(request.NodeId, name, m.isSuperuser()); {
 	case attributes.GetIsPublished():
@@ -100,7 +119,7 @@ func (m *Mount) lookUpName(request fusedev.Request, message []byte) {
 	case attributes != nil:
 		reply(attributes)
 	case isKnown:
-		m.confirmAbsence(request, name, askServer)
+		m.confirmAbsence(request, name, func() { reply(nil) }, askServer)
 	default:
 		askServer()
 	}
@@ -190,6 +209,7 @@ func (m *Mount) createNode(request fusedev.Request, message []byte) {
 		input, rest := fusedev.Decode[fuse.MkdirIn](message)
 		create.Mode = unix.S_IFDIR | input.Mode&^unix.S_IFMT
 		create.Name, _ = fusedev.CutName(rest)
+		create.FollowsCheck = m.checkedNames.recordMkdir(request.NodeId, create.Name, create.Mode)
 	case fusedev.OpSymlink:
 		_, rest := fusedev.Decode[fuse.InHeader](message)
 		create.Mode = unix.S_IFLNK | 0o777

@@ -150,7 +150,7 @@ func (m *Mount) readFromCache(read fileRead, attributes *jobfspb.Attributes) {
 	var blocks []*cachedBlock
 	end := min(extent.End()+read.readAhead, attributes.Size)
 	for index := extent.Offset / cacheBlockSize; extent.Length > 0 && index*cacheBlockSize < end; index++ {
-		block := m.fetchBlock(blockKey{attributes.Inode, attributes.Version, index})
+		block := m.fetchBlock(blockKey{attributes.Inode, attributes.Version, index, attributes.ModificationTime})
 		switch {
 		case block == nil:
 		case index*cacheBlockSize < extent.End():
@@ -174,7 +174,7 @@ func (m *Mount) fetchStridedBlocks(read fileRead, attributes *jobfspb.Attributes
 	}
 	for count := range uint64(stridedReadAheadCount) {
 		if offset := read.extent.Offset + (count+1)*max(read.stride, cacheBlockSize); offset < attributes.Size {
-			if block := m.fetchBlock(blockKey{attributes.Inode, attributes.Version, offset / cacheBlockSize}); block != nil {
+			if block := m.fetchBlock(blockKey{attributes.Inode, attributes.Version, offset / cacheBlockSize, attributes.ModificationTime}); block != nil {
 				m.connection.blocks.unpinBlock(block)
 			}
 		}

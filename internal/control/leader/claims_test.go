@@ -1,0 +1,62 @@
+package leader_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/leader"
+)
+
+func (h *harness) expectClaim(job *gangpb.Job, claim *gangpb.Claim, isGranted bool) {
+	h.t.Helper()
+	call := &gangpb.JobCall{Kind: &gangpb.JobCall_Claim{Claim: claim}}
+	result, err := h.core.CallForJob(job.GetCoordinator(), &gangpb.CallForJobRequest{Job: getFence(job), Call: call})
+	h.check(err)
+	if h.flush(); (len(result.GetClaim().GetDeniedKeys()) == 0) != isGranted {
+		h.t.Fatalf("the result of %v is %v, expected isGranted = %t", claim, result, isGranted)
+	}
+}
+
+func TestClaimOutlastsAFailoverAndEndsWithItsPublication(t *testing.T) {
+	h := newHarness(t, 4)
+	holder, waiter, foreign := h.run(newPublishingSpec()), h.run(newSpec(1)), h.submitAs(dutyUser, newSpec(1))
+	early, late := &gangpb.Claim{Key: 1, Sequence: 7}, &gangpb.Claim{Key: 2, Sequence: 8}
+	h.expectClaim(holder, early, true)
+	h.expectClaim(holder, late, true)
+	h.failOver()
+	h.advance(time.Second)
+	h.expectClaim(waiter, early, false)
+	h.expectClaim(h.getJob(foreign.GetId()), early, true)
+	h.expectClaim(holder, early, true)
+
+	call, _ := h.expectDelivery(1, 0)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 7}})
+	h.expectClaim(waiter, early, true)
+	h.commitOutput(holder, success)
+	h.expectClaim(waiter, late, false)
+	call, _ = h.expectDelivery(2, 7)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{}})
+	h.expectClaim(waiter, late, true)
+}
+
+func TestClaimOfALockGoesToAWaiterAndEndsWithARestart(t *testing.T) {
+	h := newHarness(t, 3)
+	holder, waiter := h.run(newPublishingSpec()), h.run(newSpec(1))
+	lock, other := &gangpb.Claim{Key: 1, Sequence: math.MaxUint64, IsLock: true}, &gangpb.Claim{Key: 2, Sequence: math.MaxUint64, IsLock: true}
+	h.expectClaim(holder, lock, true)
+	h.expectClaim(holder, other, true)
+	h.expectClaim(waiter, lock, false)
+	h.expectClaim(holder, &gangpb.Claim{Key: 1, Sequence: 7, IsLock: true}, true)
+	h.expectClaim(holder, lock, false)
+	call, _ := h.expectDelivery(1, 0)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 7}})
+	h.expectClaim(waiter, lock, true)
+
+	h.check(h.core.RestartJob(admin, holder.GetId()))
+	h.advance(time.Second)
+	h.expectClaim(waiter, other, false)
+	h.check(h.reportStarted(h.getJob(holder.GetId())))
+	h.expectClaim(waiter, other, true)
+}

@@ -1,0 +1,197 @@
+package jobfs
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+)
+
+// testClaims is the leader's table for the jobs of a sharedModel.
+type testClaims struct {
+	mu        sync.Mutex
+	holders   map[uint64]*testArbiter
+	sequences map[uint64]uint64
+	// outage is held while no call is answered.
+	outage sync.RWMutex
+}
+
+type testArbiter struct {
+	*testClaims
+	published   uint64
+	denialCount int
+}
+
+func (a *testArbiter) isClaimedByOther(key uint64) bool {
+	holder := a.holders[key]
+	return holder != nil && holder != a && a.sequences[key] > holder.published
+}
+
+func (a *testArbiter) RequestClaim(_ context.Context, claim Claim) (ClaimResult, error) {
+	a.outage.RLock()
+	defer a.outage.RUnlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.isClaimedByOther(claim.Key) {
+		a.denialCount++
+		return ClaimResult{IsDenied: true, IsEnding: a.sequences[claim.Key] != HeldSequence}, nil
+	}
+	a.holders[claim.Key], a.sequences[claim.Key] = a, claim.Sequence
+	return ClaimResult{}, nil
+}
+
+func (a *testArbiter) ListClaimedKeys(_ context.Context, keys []uint64) ([]uint64, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(keys), func(key uint64) bool { return !a.isClaimedByOther(key) }), nil
+}
+
+func (a *testArbiter) RequestCut() {}
+
+func (a *testArbiter) getDenialCount() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.denialCount
+}
+
+// recordPublication ends the claims of j up to its sequence, and makes the servers of jobs ask again.
+func (j *sharedJob) recordPublication(jobs []*sharedJob) {
+	j.claims.mu.Lock()
+	j.claims.published = j.sequence
+	j.claims.mu.Unlock()
+	for _, other := range jobs {
+		inspectServer(other.TestJob, func(s *Server) bool {
+			for _, names := range s.claims.lostNames {
+				for _, lost := range names {
+					lost.queryTime = time.Time{}
+				}
+			}
+			return true
+		})
+	}
+}
+
+// waitForLockClaims returns once the job has told the arbiter of all its unlocks.
+func (j *sharedJob) waitForLockClaims(t *testing.T) {
+	j.mount.flush()
+	waitUntil(t, "the claims of locks have ended", func() bool {
+		return inspectServer(j.TestJob, func(s *Server) bool { return len(s.claims.locks) == 0 })
+	})
+}
+
+func TestOnlyOneJobWinsAMkdirOrARename(t *testing.T) {
+	m := startSharedModel(t, 0, "mkdir queue taken; touch queue/1 queue/2")
+	north, south := m.jobs[0], m.jobs[1]
+	const script = "for name in $0; do mkdir -p claims; mkdir claims/$name 2>/dev/null && echo mkdir-$name; mv queue/$name taken 2>/dev/null && echo mv-$name; done; ls claims queue"
+	south.mount.RunScript(t, "ls -l queue")
+	north.mount.RunScript(t, strings.ReplaceAll(script, "$0", "1"))
+	ExpectEqual(t, "the second job's output", south.mount.RunScript(t, strings.ReplaceAll(script, "$0", "1 2")), "mkdir-2 mv-2 claims: 1 2 queue:")
+	// The loser's output may precede the winner's.
+	m.publish(south, false, false)
+	south.restart()
+	south.mount.RunScript(t, "test -d claims/1")
+	m.publish(north, true, false)
+	m.publish(south, true, false)
+	ExpectEqual(t, "the warnings", strings.Join(m.warnings, "; "), "")
+	ExpectEqual(t, "the directory", runInDirectory(t, m.base, "echo */*"), "claims/1 claims/2 taken/1 taken/2")
+}
+
+func TestLockDirectoryIsFreeOnceWhatItGuardedIsPublished(t *testing.T) {
+	m := startSharedModel(t, 0, "echo 0 >count")
+	const update = "mkdir lock; echo $(($(cat count) + 1)) >count; rmdir lock"
+	for round := range 4 {
+		holder, waiter := m.jobs[round%2], m.jobs[1-round%2]
+		holder.waitForCaches()
+		holder.mount.RunScript(t, update)
+		waiter.mount.RunScript(t, "! mkdir lock && ! mkdir lock")
+		m.publish(holder, false, false)
+	}
+	ExpectEqual(t, "the directory", runInDirectory(t, m.base, "ls; cat count"), "count 4")
+}
+
+func TestMkdirAfterATestSucceedsAndIsAConflictOnlyIfTheDirectoryStaysEmpty(t *testing.T) {
+	m := startSharedModel(t, 0, "true")
+	for _, j := range m.jobs {
+		j.mount.RunScript(t, "for name in results claim; do test -d $name || mkdir $name; done; touch results/"+j.name)
+	}
+	for _, j := range m.jobs {
+		m.publish(j, true, false)
+	}
+	if len(m.warnings) != 1 || !dirformat.IsConflict(m.warnings[0]) || !strings.Contains(m.warnings[0], `/claim"`) {
+		t.Errorf("the warnings are %q, expected a conflict for claim", m.warnings)
+	}
+}
+
+func TestMkdirProceedsWithoutTheArbiterAndIsCheckedLater(t *testing.T) {
+	m := startSharedModel(t, 0, "true")
+	north, south := m.jobs[0], m.jobs[1]
+	north.mount.RunScript(t, "mkdir claim")
+	inspectServer(south.TestJob, func(s *Server) bool { s.claims.timeout = time.Millisecond; return true })
+	south.claims.outage.Lock()
+	south.mount.RunScript(t, "mkdir claim own; flock lock true")
+	south.claims.outage.Unlock()
+	waitUntil(t, "all calls are answered", func() bool {
+		return !inspectServer(south.TestJob, (*Server).isArbiterUnreachable) && south.claims.getDenialCount() > 0
+	})
+	m.publish(south, true, false)
+	if len(m.warnings) != 1 || !strings.Contains(m.warnings[0], `/claim"`) {
+		t.Errorf("the warnings are %q, expected a conflict for claim", m.warnings)
+	}
+}
+
+func TestLockWaitsForThePreviousHoldersPublicationAndMovesTheDescriptor(t *testing.T) {
+	m := startSharedModel(t, 0, "printf 0 >count")
+	descriptors := []int{m.jobs[0].mount.open("count", unix.O_RDWR), m.jobs[1].mount.open("count", unix.O_RDWR)}
+	Check(unix.Flock(descriptors[0], unix.LOCK_EX))
+	ExpectEqual(t, "the other job's attempt", unix.Flock(descriptors[1], unix.LOCK_EX|unix.LOCK_NB), error(unix.EAGAIN))
+	for round := range 4 {
+		holder, waiter := m.jobs[round%2], m.jobs[1-round%2]
+		count := Must(readDescriptor(descriptors[round%2]))
+		Must(unix.Pwrite(descriptors[round%2], []byte{count[0] + 1}, 0))
+		Check(unix.Flock(descriptors[round%2], unix.LOCK_UN))
+		holder.waitForLockClaims(t)
+		denialCount, results := waiter.claims.getDenialCount(), make(chan error)
+		go func() { results <- unix.Flock(descriptors[1-round%2], unix.LOCK_EX) }()
+		waitUntil(t, "the waiter is denied", func() bool { return waiter.claims.getDenialCount() > denialCount })
+		m.publish(holder, false, false)
+		Check(<-results)
+	}
+	Check(errors.Join(unix.Close(descriptors[0]), unix.Close(descriptors[1])))
+	for _, j := range m.jobs {
+		m.publish(j, true, false)
+	}
+	ExpectEqual(t, "the warnings and the directory", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "ls; cat count"), "count 4")
+}
+
+func TestAppendUnderALockDelaysNoOtherJob(t *testing.T) {
+	m := startSharedModel(t, 0, "touch lock ledger")
+	for _, j := range m.jobs {
+		j.mount.RunScript(t, "flock lock sh -c 'echo line >>ledger'")
+	}
+	m.jobs[0].mount.RunScript(t, "flock lock sh -c 'grep -q other ledger || echo other >>ledger'")
+	m.jobs[0].waitForLockClaims(t)
+	m.jobs[1].mount.RunScript(t, "! flock -w 0.1 lock true")
+}
+
+func TestSQLiteTransactionThatHasReadAnOlderVersionBeginsAgain(t *testing.T) {
+	m := startSharedModel(t, 0, "printf old >db")
+	descriptor := m.jobs[0].mount.open("db", unix.O_RDWR)
+	defer unix.Close(descriptor)
+	setLock := func(kind int16, start, length int64) error {
+		return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: start, Len: length})
+	}
+	Check(setLock(unix.F_RDLCK, sqlitePendingByte, 1))
+	m.jobs[1].mount.WriteText("db", "new")
+	m.publish(m.jobs[1], false, false)
+	ExpectEqual(t, "the lock for writing", setLock(unix.F_WRLCK, sqliteReservedByte, 1), error(unix.EAGAIN))
+	Check(errors.Join(setLock(unix.F_UNLCK, 0, math.MaxInt64), setLock(unix.F_RDLCK, sqlitePendingByte, 1), setLock(unix.F_WRLCK, sqliteReservedByte, 1)))
+	ExpectEqual(t, "the contents", string(Must(readDescriptor(descriptor))), "new")
+}

@@ -1,0 +1,96 @@
+package jobfs
+
+import (
+	"errors"
+	"path"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
+)
+
+// A program opens a file, waits for its lock, and then reads what the previous holder has written in place. But that job's publication has
+// replaced the file. So a file's first lock moves its descriptors to the version at its path, unless the job has unpublished changes.
+
+// findNewerVersion returns what has replaced c.node at its path, or nil.
+func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
+	node := c.node
+	directory, name := s.tree.findLockedName(node)
+	if hasMapping, _ := node.sharing.findMappings(); s.findClaimedPath(directory, name) == "" || hasMapping || len(node.Links) > 1 || node.live.GetIsExecuted() || node.sharing.isLogFile {
+		return nil, nil
+	}
+	entry := directory.Children.ByName[name]
+	if node.Base == nil && (entry.getChild() != node || !node.isPublishedVersion() || s.findPublishedSequence(entry) == 0) {
+		return nil, nil
+	}
+	// A lookup may have given the new version an inode.
+	if other := entry.getChild(); other != nil && other != node && (!entry.isBase || other.Children != nil || other.isOpen()) {
+		return nil, nil
+	}
+	result, err := s.examineBase(c, baseQuery{node: directory, name: name, publishedSequence: max(1, s.publication.published)})
+	if err != nil {
+		return nil, ignoreGuestError(err)
+	}
+	switch status := result.entries[name]; {
+	case status == nil || status.Mode&(unix.S_IFMT|dirformat.ModeUnreadable) != unix.S_IFREG || status.Size+node.size == 0:
+	case node.Base == nil && entry.isSupersededBy(status), node.Base != nil && !node.canRepresent(status) && !directory.isWhitedOut(name, status):
+		return status, nil
+	}
+	return nil, nil
+}
+
+// refreshLockedFile follows the first lock of c.node.
+func (s *Server) refreshLockedFile(c *call) error {
+	node := c.node
+	status, err := s.findNewerVersion(c)
+	switch {
+	case err != nil:
+		return err
+	case status == nil && c.lock.hasRefreshed:
+		return ignoreGuestError(s.holdBaseFile(c, node))
+	case status == nil || c.lock.hasRefreshed:
+		return nil
+	case node.Base != nil && node.Base.isBusy:
+		return s.runBaseTask(c, node, nil)
+	}
+	directory, name := s.tree.findLockedName(node)
+	// Under a lease, even the requester's host may have written the file.
+	if recallLeases(node, func(*session, heldLease) bool { return true }) {
+		node.sharing.leaseWaiters = append(node.sharing.leaseWaiters, c)
+		return errDeferred
+	}
+	entry := directory.Children.ByName[name]
+	if err := prepareChange(c, directory, entry.getChild()); err != nil {
+		return err
+	}
+	switch {
+	case entry == nil:
+	case entry.isBase:
+		s.dropBaseLink(entry)
+	default:
+		s.supersedeEntry(entry)
+	}
+	node.releaseBaseFile()
+	s.discardBaseContents(node)
+	s.setFileSize(node, 0)
+	s.tree.setHardLinkKey(node, 0)
+	node.Base, node.live, node.Version, node.closeState = &baseState{}, &jobfspb.LiveState{WasRead: true}, 0, closeState{isOpen: node.closeState.isOpen}
+	node.sharing.isSuperseded, node.sharing.publishedSequence, c.lock.hasRefreshed = false, 0, true
+	s.tree.insertBaseLink(directory, name, node)
+	s.tree.applyStatus(node, path.Join(directory.Base.getPath(), name), status)
+	return ignoreGuestError(s.holdBaseFile(c, node))
+}
+
+// checkTransaction follows SQLite's lock for writing. If the transaction has read an older version, EAGAIN makes SQLite begin it again.
+func (s *Server) checkTransaction(c *call, requested heldLock) error {
+	status, err := s.findNewerVersion(c)
+	if status == nil || errors.Is(err, errDeferred) {
+		return err
+	}
+	requested.kind = jobfspb.Lock_TYPE_UNLOCKED
+	s.storeLocks(c.node, applyLock(c.node.sharing.locks, requested))
+	return wire.GuestError(unix.EAGAIN)
+}

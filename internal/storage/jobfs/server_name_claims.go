@@ -1,0 +1,276 @@
+package jobfs
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
+)
+
+// mkdir and the rename of a file of the base need a claim. The loser does not wait, because no cut can interrupt those calls. While the
+// winner's claim lasts, the loser's examinations of the base have its result: an empty placeholder directory, or no file.
+
+const (
+	// placeholderBirthTime marks the reference of a placeholder.
+	placeholderBirthTime = -1
+	// maxLostNameCount bounds each level of claimState.lostNames.
+	maxLostNameCount = 1 << 14
+	// lostNameTimeout bounds the wait of an examination for the arbiter.
+	lostNameTimeout = time.Second
+)
+
+// nameClaim belongs to a call.
+type nameClaim struct {
+	Claim
+	isGranted, isDenied bool
+}
+
+// lostName is a path for which another job has a claim.
+type lostName struct {
+	kind     claimKind
+	truePath string
+	// placeholder is nil for a rename, and once the job has removed the directory.
+	placeholder *livebase.Status
+	// queryTime is when the arbiter last confirmed the claim.
+	queryTime time.Time
+}
+
+// claimName returns whether another job has the claim for lost.truePath, which is in directory. If so, and isVisible is set, the job sees that job's result from then on.
+func (s *Server) claimName(c *call, directory *Inode, lost *lostName, isVisible bool) (isDenied bool, err error) {
+	key := lost.kind.computeKey(lost.truePath)
+	// A claim must not end with a snapshot that lacks its operation.
+	if claim := c.base.claim; claim != nil && claim.Key == key && (!claim.isGranted || claim.Sequence > s.publication.saved) {
+		return claim.isDenied, nil
+	}
+	if s.claims.overdueCount >= maxLostNameCount {
+		return false, nil
+	}
+	claim, name := &nameClaim{Claim: Claim{Key: key, Sequence: s.tree.takeSequence()}}, path.Base(lost.truePath)
+	c.base.claim = claim
+	var result ClaimResult
+	return false, s.startArbiterTask(c, func() {
+		// An error means that the incarnation has ended.
+		if result, _ = s.config.Arbiter.RequestClaim(s.ctx, claim.Claim); !result.IsDenied {
+			_ = s.config.Base.Revalidate(s.ctx, "/", lost.truePath) // The examination reports an error.
+		}
+	}, func(isLate bool) {
+		entry := directory.Children.ByName[name]
+		if !isLate {
+			claim.isGranted, claim.isDenied, c.base.byQuery = !result.IsDenied, result.IsDenied, nil
+		}
+		switch {
+		case !result.IsDenied:
+			s.requirePublication(claim.Sequence)
+		case isLate && lost.kind == claimMkdir && entry != nil && entry.Child.IsCreatedDirectory():
+			s.tree.addContestedDirectory(entry.Child)
+		case !isLate && isVisible:
+			lost.queryTime = time.Now()
+			s.addLostName(lost)
+			for _, cached := range []*Inode{directory, entry.getChild()} {
+				if cached != nil {
+					recallLeases(cached, func(*session, heldLease) bool { return true })
+				}
+			}
+		}
+	})
+}
+
+// claimMkdir precedes the creation of a directory. A program that has just found the name missing, or has removed it, expects
+// no EEXIST. Its call therefore succeeds even without the claim, and the directory is contested.
+func (s *Server) claimMkdir(c *call, create *jobfspb.Create) (isContested bool, err error) {
+	name := string(create.Name)
+	truePath := s.findClaimedPath(c.node, name)
+	if truePath == "" || !dirformat.IsDirectory(create.Mode) {
+		return false, nil
+	}
+	previous := s.claims.lostNames[path.Dir(truePath)][name]
+	expectsSuccess := create.FollowsCheck || c.node.Children.Whiteouts[name].GetSequence() > s.publication.published ||
+		previous != nil && previous.kind == claimMkdir && previous.placeholder == nil
+	isDenied, err := s.claimName(c, c.node, &lostName{kind: claimMkdir, truePath: truePath, placeholder: describePlaceholder(c.node, create.Mode)}, !expectsSuccess)
+	if isDenied && !expectsSuccess {
+		return false, wire.GuestError(unix.EEXIST)
+	}
+	return isDenied, err
+}
+
+// claimRename precedes the renaming of source.
+func (s *Server) claimRename(c *call, source *Link) error {
+	if !source.isBase && !source.isInputOfBase() && s.findPublishedSequence(source) == 0 {
+		return nil
+	}
+	truePath := s.findClaimedPath(source.Parent, source.Name)
+	if truePath == "" {
+		return nil
+	}
+	isDenied, err := s.claimName(c, source.Parent, &lostName{kind: claimRename, truePath: truePath}, source.isBase)
+	if isDenied {
+		return wire.GuestError(unix.ENOENT)
+	}
+	return err
+}
+
+func describePlaceholder(parent *Inode, mode uint32) *livebase.Status {
+	now := time.Now().UnixNano()
+	return &livebase.Status{
+		Mode: mode | parent.Mode&unix.S_ISGID, GroupID: parent.describeVersion().GetGroupId(), LinkCount: 2, BirthTime: placeholderBirthTime,
+		AccessTime: now, ModificationTime: now, ChangeTime: now, IsOwned: true,
+	}
+}
+
+func (n *Inode) isPlaceholder() bool {
+	return n.Children != nil && n.Base.getReference().GetBirthTime() == placeholderBirthTime && n.Base.reference.Inode == 0
+}
+
+func (s *Server) addLostName(lost *lostName) {
+	directory := path.Dir(lost.truePath)
+	if s.claims.lostNames == nil || len(s.claims.lostNames) >= maxLostNameCount {
+		s.claims.lostNames = map[string]map[string]*lostName{}
+	}
+	if names := s.claims.lostNames[directory]; names == nil || len(names) >= maxLostNameCount {
+		s.claims.lostNames[directory] = map[string]*lostName{}
+	}
+	s.claims.lostNames[directory][path.Base(lost.truePath)] = lost
+}
+
+// restorePlaceholders follows the loading of the tree.
+func (s *Server) restorePlaceholders() {
+	for _, node := range s.tree.Inodes {
+		if node.isPlaceholder() {
+			s.addLostName(&lostName{kind: claimMkdir, truePath: node.Base.getPath(), placeholder: describePlaceholder(node, node.Mode)})
+		}
+	}
+}
+
+// removePlaceholder precedes the removal or renaming of entry.
+func (s *Server) removePlaceholder(entry *Link) {
+	if len(s.claims.lostNames) == 0 || entry.Parent.Base == nil {
+		return
+	}
+	if lost := s.claims.lostNames[entry.Parent.Base.getPath()][entry.Name]; lost != nil && lost.placeholder != nil {
+		s.addLostName(&lostName{kind: claimMkdir, truePath: lost.truePath})
+	}
+}
+
+// adoptPlaceholder makes the placeholder of entry a directory that the job has created. The winner's output may follow this job's.
+func (t *Tree) adoptPlaceholder(entry *Link) {
+	node := entry.Child
+	node.Base, node.groupID, node.record = &baseState{reference: &jobfspb.BaseReference{Path: node.Base.reference.Path}}, nil, nil
+	node.inheritGroup(entry.Parent)
+	entry.isBase, entry.sequence = false, t.takeSequence()
+}
+
+// listLostNames returns those that the result of query depends on.
+func (s *Server) listLostNames(query baseQuery) (names []*lostName) {
+	if len(s.claims.lostNames) == 0 || query.node.Children == nil {
+		return nil
+	}
+	truePath := query.node.Base.getPath()
+	if query.isListing {
+		names = slices.Collect(maps.Values(s.claims.lostNames[truePath]))
+	} else if lost := s.claims.lostNames[truePath][query.name]; lost != nil {
+		names = []*lostName{lost}
+	}
+	if lost := s.claims.lostNames[path.Dir(truePath)][path.Base(truePath)]; lost != nil && query.node.isPlaceholder() {
+		names = append(names, lost)
+	}
+	return names
+}
+
+// confirmLostNames precedes an examination, and returns those of names whose claims have not ended. It takes the lock.
+func (s *Server) confirmLostNames(names []*lostName) []*lostName {
+	if len(names) == 0 {
+		return nil
+	}
+	outdated, startTime := map[uint64]*lostName{}, time.Now()
+	s.mu.Lock()
+	for _, lost := range names {
+		if startTime.Sub(lost.queryTime) > claimQueryLifetime && !s.isArbiterUnreachable() {
+			outdated[lost.kind.computeKey(lost.truePath)] = lost
+		}
+	}
+	s.mu.Unlock()
+	if len(outdated) == 0 {
+		return names
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, lostNameTimeout)
+	defer cancel()
+	keys := slices.Collect(maps.Keys(outdated))
+	if claimedKeys, err := s.config.Arbiter.ListClaimedKeys(ctx, keys); err == nil {
+		keys = claimedKeys
+	} else {
+		startTime = time.Now().Add(arbiterTimeout) // No publication ends a claim meanwhile.
+	}
+	confirmed := make([]*lostName, len(keys))
+	for index, key := range keys {
+		confirmed[index] = outdated[key]
+		delete(outdated, key)
+	}
+	for _, lost := range outdated {
+		_ = s.config.Base.Revalidate(s.ctx, "/", lost.truePath) // The examination reports an error.
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, lost := range confirmed {
+		lost.queryTime = startTime
+	}
+	for _, lost := range outdated {
+		directory, name := path.Dir(lost.truePath), path.Base(lost.truePath)
+		if siblings := s.claims.lostNames[directory]; siblings[name] == lost {
+			if delete(siblings, name); len(siblings) == 0 {
+				delete(s.claims.lostNames, directory)
+			}
+		}
+	}
+	return slices.DeleteFunc(names, func(lost *lostName) bool { return outdated[lost.kind.computeKey(lost.truePath)] != nil })
+}
+
+// applyLostNames gives the result of an examination of the directory at truePath the results of the other jobs' operations.
+func (r *baseResult) applyLostNames(truePath string, names []*lostName) {
+	for _, lost := range names {
+		switch name := path.Base(lost.truePath); {
+		case lost.truePath == truePath:
+			if r.status == nil {
+				r.status = lost.placeholder
+			}
+		case lost.kind == claimRename:
+			delete(r.entries, name)
+		case r.entries[name] == nil && lost.placeholder != nil:
+			if r.entries == nil {
+				r.entries = map[string]*livebase.Status{}
+			}
+			r.entries[name] = lost.placeholder
+		}
+	}
+}
+
+func (t *Tree) addContestedDirectory(node *Inode) {
+	if node.Base != nil && len(t.contestedDirectories) < maxLostNameCount {
+		t.contestedDirectories = append(t.contestedDirectories, &jobfspb.ContestedDirectory{Inode: node.number, TruePath: node.Base.reference.Path})
+	}
+}
+
+// pruneContestedDirectories precedes a snapshot. A directory that has had an entry is a place for files, whose own conflicts are detected.
+func (t *Tree) pruneContestedDirectories() {
+	t.contestedDirectories = slices.DeleteFunc(slices.Clone(t.contestedDirectories), func(contested *jobfspb.ContestedDirectory) bool {
+		node := t.Inodes[contested.Inode]
+		return node != nil && node.Children.lastCookie > parentCookie
+	})
+}
+
+// describeContestedDirectories returns a conflict for each, because the job may have used it as a lock.
+func (t *Tree) describeContestedDirectories() (warnings []string) {
+	for _, contested := range t.contestedDirectories {
+		warnings = append(warnings, fmt.Sprintf("%sanother job had already created the directory %q, and this job's mkdir succeeded too; mkdir excludes other jobs only if no test for the name precedes it",
+			dirformat.ConflictPrefix, contested.TruePath))
+	}
+	return slices.Compact(warnings)
+}
