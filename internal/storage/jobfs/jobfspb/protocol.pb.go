@@ -1424,7 +1424,9 @@ type Create struct {
 	// The open has O_APPEND and no O_TRUNC.
 	IsForAppends bool `protobuf:"varint,30,opt,name=is_for_appends,json=isForAppends,proto3" json:"is_for_appends,omitempty"`
 	// For a directory: an earlier system call on the mount has found the name missing.
-	FollowsCheck  bool `protobuf:"varint,31,opt,name=follows_check,json=followsCheck,proto3" json:"follows_check,omitempty"`
+	FollowsCheck bool `protobuf:"varint,31,opt,name=follows_check,json=followsCheck,proto3" json:"follows_check,omitempty"`
+	// The caller is a program that uses O_EXCL only to protect an existing file, and never as a lock.
+	IsCopy        bool `protobuf:"varint,32,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1518,6 +1520,13 @@ func (x *Create) GetIsForAppends() bool {
 func (x *Create) GetFollowsCheck() bool {
 	if x != nil {
 		return x.FollowsCheck
+	}
+	return false
+}
+
+func (x *Create) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
 	}
 	return false
 }
@@ -2797,7 +2806,7 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x0frequired_access\x18\x01 \x01(\rR\x0erequiredAccess\x12\x1a\n" +
 	"\btruncate\x18\x02 \x01(\bR\btruncate\x12\x1f\n" +
 	"\vis_writable\x18\x03 \x01(\bR\n" +
-	"isWritable\"\x99\x02\n" +
+	"isWritable\"\xb2\x02\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12%\n" +
@@ -2807,7 +2816,8 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x05inode\x18\x06 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12$\n" +
 	"\x0eis_for_appends\x18\x1e \x01(\bR\fisForAppends\x12#\n" +
-	"\rfollows_check\x18\x1f \x01(\bR\ffollowsCheck\"8\n" +
+	"\rfollows_check\x18\x1f \x01(\bR\ffollowsCheck\x12\x17\n" +
+	"\ais_copy\x18  \x01(\bR\x06isCopy\"8\n" +
 	"\n" +
 	"CreateLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
