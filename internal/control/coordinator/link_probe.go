@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gang-cluster/gang/internal/base/retry"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
@@ -13,9 +15,8 @@ import (
 const (
 	linkProbeBytes    = 64 << 20
 	linkProbeDuration = 500 * time.Millisecond
-	// A slow result may be that of one link or one busy host, so it is repeated with other hosts.
-	maxLinkProbeCount = 3
-	linkProbeInterval = 5 * time.Second
+	// A slow result may be that of one link or one busy host, so it is repeated with other hosts, at intervals that double.
+	linkProbeInterval, maxLinkProbeInterval = 5 * time.Second, time.Hour
 )
 
 type linkProbes struct {
@@ -26,12 +27,15 @@ type linkProbes struct {
 // probeLink measures a link if the mitigator lacks its rate. A failure only leaves that unknown.
 func (c *Coordinator) probeLink() {
 	p := &c.linkProbes
-	if p.count >= maxLinkProbeCount || c.now.Before(p.nextTime) || len(c.hosts) < 2 || c.migration != nil || c.getPause() != noPause || !c.mitigator.NeedsLinkRate() {
+	if c.now.Before(p.nextTime) || c.migration != nil || c.getPause() != noPause || !c.mitigator.NeedsLinkRate() {
 		return
 	}
-	hosts := c.listHosts()
+	hosts := slices.DeleteFunc(c.listHosts(), c.mitigator.HasEpisode)
+	if len(hosts) < 2 {
+		return
+	}
 	source, reader := hosts[2*p.count%len(hosts)], hosts[(2*p.count+1)%len(hosts)]
-	p.count, p.nextTime = p.count+1, c.now.Add(linkProbeInterval)
+	p.count, p.nextTime = p.count+1, c.now.Add(retry.ComputeBackoff(linkProbeInterval, p.count, maxLinkProbeInterval))
 	sendProbe := func(host string, step *workerpb.Probe, handleResult func(*workerpb.Result)) {
 		c.broadcast([]string{host}, 0, &workerpb.Command{Step: &workerpb.Command_Probe{Probe: step}}, func(answers results, failure *workerpb.Failure) {
 			if failure == nil {
@@ -44,6 +48,10 @@ func (c *Coordinator) probeLink() {
 			SourceAddress: c.job.Addresses[source].GetControl(), Reference: served.ProbeReference,
 			MaxBytes: linkProbeBytes, MaxDuration: durationpb.New(linkProbeDuration),
 		}
-		sendProbe(reader, step, func(measured *workerpb.Result) { c.mitigator.RecordLinkRate(measured.BytesPerSecond) })
+		sendProbe(reader, step, func(measured *workerpb.Result) {
+			if !c.mitigator.HasEpisode(source) && !c.mitigator.HasEpisode(reader) {
+				c.mitigator.RecordLinkRate(measured.BytesPerSecond)
+			}
+		})
 	})
 }

@@ -117,7 +117,12 @@ func (m *Mitigator) NeedsLinkRate() bool {
 	return m.config.Enabled && m.costs.linkBytesPerSecond < slowLinkBytesPerSecond && vmsPerHost*m.costs.residentBytes >= minProbedHostBytes
 }
 
-// RecordLinkRate takes the result of such a probe.
+// HasEpisode reports whether noise on host slows the job.
+func (m *Mitigator) HasEpisode(host string) bool {
+	return m.hosts[host] != nil && m.hosts[host].episode != nil
+}
+
+// RecordLinkRate takes the result of such a probe, or 0.
 func (m *Mitigator) RecordLinkRate(bytesPerSecond float64) { m.costs.recordLinkProbe(bytesPerSecond) }
 
 // Decide returns the remedies to apply now, and the events since the previous call, which have no job.

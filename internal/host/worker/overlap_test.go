@@ -89,7 +89,7 @@ func TestProbeWithoutAnOperationMeasuresALink(t *testing.T) {
 	}
 	reference := h.execute(h.a, newProbe(&workerpb.Probe{})).ProbeReference
 	result := h.execute(h.b, newProbe(&workerpb.Probe{SourceAddress: h.job.Addresses["a"].Control, Reference: reference, MaxBytes: 4 << 20}))
-	if result.Failure != nil || result.BytesPerSecond <= 0 {
-		t.Errorf("the probe gives %v, expected a rate", result)
+	if transferredBytes := h.b.store.GetTransferredBytes(h.job.Id); result.Failure != nil || transferredBytes < 4<<20 {
+		t.Errorf("the probe gives %v after %d bytes, expected no failure after 4 MiB", result, transferredBytes)
 	}
 }

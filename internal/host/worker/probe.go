@@ -3,11 +3,13 @@ package worker
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -16,6 +18,9 @@ import (
 
 // firstProbeReadBytes keeps the first reads of a probe short on a slow link. Later ones double.
 const firstProbeReadBytes = 64 << 10
+
+// An agent that uses more than maxProbeCPUShare of its CPUs during a probe may be slower than the link.
+const maxProbeCPUShare = 0.5
 
 // probeOverlay is a sparse.Overlay of incompressible bytes.
 type probeOverlay struct{}
@@ -45,13 +50,34 @@ func (j *job) serveProbe(current *operation) ([]byte, error) {
 	return image.GetReference(), nil
 }
 
+func getProcessCPUTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // The clock always exists.
+	return time.Duration(now.Nano())
+}
+
+// countAllowedCPUs follows the agent's confinement, which runtime.NumCPU does not.
+func countAllowedCPUs() int {
+	var cpus unix.CPUSet
+	if unix.SchedGetaffinity(0, &cpus) != nil {
+		return runtime.NumCPU()
+	}
+	return cpus.Count()
+}
+
 // probeLink executes a Probe that belongs to no operation. Without a source, this host serves as one for step.MaxDuration.
+// The rate is 0 if this agent's CPUs may have limited it, as they do while ranks fill their memory or are saved.
 func (j *job) probeLink(step *workerpb.Probe, result *workerpb.Result) (err error) {
 	current := newOperation(j.ctx, 0)
 	current.ctx = current.lifetime
 	if step.SourceAddress != "" {
 		defer current.release()
-		return j.probeSource(current, step, result)
+		startTime, startCPUTime := time.Now(), getProcessCPUTime()
+		err := j.probeSource(current, step, result)
+		if cpus := (getProcessCPUTime() - startCPUTime).Seconds() / time.Since(startTime).Seconds(); cpus > maxProbeCPUShare*float64(countAllowedCPUs()) {
+			result.BytesPerSecond = 0
+		}
+		return err
 	}
 	result.ProbeReference, err = j.serveProbe(current)
 	context.AfterFunc(current.lifetime, current.release)
