@@ -1082,9 +1082,11 @@ type Redirect struct {
 	// By PendingCopy.index.
 	Replicas map[uint32]string `protobuf:"bytes,2,rep,name=replicas" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Their control addresses, by name.
-	Addresses     map[string]string `protobuf:"bytes,3,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Addresses map[string]string `protobuf:"bytes,3,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If not 0, the host lags behind the job's others, and its step should send at this rate in all.
+	TargetBytesPerSecond uint64 `protobuf:"varint,4,opt,name=target_bytes_per_second,json=targetBytesPerSecond" json:"target_bytes_per_second,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Redirect) Reset() {
@@ -1136,6 +1138,13 @@ func (x *Redirect) GetAddresses() map[string]string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *Redirect) GetTargetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.TargetBytesPerSecond
+	}
+	return 0
 }
 
 // Finish ends an operation: ranks resume, and what the operation did not commit is dropped.
@@ -3246,11 +3255,12 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\vcoordinator\x18* \x01(\tR\vcoordinator\x1a@\n" +
 	"\x12HostAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe5\x02\n" +
 	"\bRedirect\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\x04R\toperation\x12B\n" +
 	"\breplicas\x18\x02 \x03(\v2&.gang.worker.v1.Redirect.ReplicasEntryR\breplicas\x12E\n" +
-	"\taddresses\x18\x03 \x03(\v2'.gang.worker.v1.Redirect.AddressesEntryR\taddresses\x1a;\n" +
+	"\taddresses\x18\x03 \x03(\v2'.gang.worker.v1.Redirect.AddressesEntryR\taddresses\x125\n" +
+	"\x17target_bytes_per_second\x18\x04 \x01(\x04R\x14targetBytesPerSecond\x1a;\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
