@@ -1,10 +1,16 @@
 package store
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // nodeGroupSize leaf nodes, which cover 32 MiB of an image, are stored side by side. A pin or a sweep then reads them
 // with one call, and the batches between the groups need no page cache.
 const nodeGroupSize = batchPageCount / 2
+
+// A group with more than smallNodeGroupSize nodes gets its full capacity at once. Growth by append would allocate five times that.
+const smallNodeGroupSize = 4
 
 // nodeGroup holds encoded nodes that have no address yet, and the pointers that await one.
 type nodeGroup struct {
@@ -15,6 +21,9 @@ type nodeGroup struct {
 // deferNode adds the node that pointer describes to the writer's group, and stores the group once it is full.
 func (w *Writer) deferNode(ctx context.Context, pointer *block, page []byte) error {
 	w.mu.Lock()
+	if len(w.deferred.pointers) == smallNodeGroupSize {
+		w.deferred.pages = slices.Grow(w.deferred.pages, (nodeGroupSize-smallNodeGroupSize)*pageSize)
+	}
 	group := nodeGroup{append(w.deferred.pages, page...), append(w.deferred.pointers, pointer)}
 	if len(group.pointers) < nodeGroupSize {
 		w.deferred = group
