@@ -91,8 +91,8 @@ func sumRankImageBytes(checkpoint *gangpb.Checkpoint) (totalBytes uint64) {
 	return totalBytes
 }
 
-// measureChanges precedes the commit of next. A cut that mostly saves growth measures nothing, and one soon after
-// another only halves the expectation.
+// measureChanges precedes the commit of next. Growth is no change, and a cut that mostly saves growth measures nothing.
+// One soon after another only halves the expectation.
 func (j *job) measureChanges(next *gangpb.Checkpoint) {
 	previousBytes, nextBytes := sumRankImageBytes(j.GetCheckpoint()), sumRankImageBytes(next)
 	if nextBytes == 0 {
@@ -106,7 +106,8 @@ func (j *job) measureChanges(next *gangpb.Checkpoint) {
 	if j.record.ChangeBytes != nil {
 		expectedBytes = j.record.GetChangeBytes()
 	}
-	j.record.ChangeBytes = proto.Uint64(min(max(next.GetStoredBytes(), expectedBytes/2), nextBytes))
+	grownBytes := min(nextBytes-min(nextBytes, previousBytes), next.GetStoredBytes())
+	j.record.ChangeBytes = proto.Uint64(min(max(next.GetStoredBytes()-grownBytes, expectedBytes/2), nextBytes))
 }
 
 // getMeasuredChangeBytes returns the part of the expected changes that the job's last cut has shown.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/leader"
@@ -447,5 +448,45 @@ func TestSlowHostGetsNoNewCopyOrRank(t *testing.T) {
 	}
 	if hosts := listHosts(h.run(newSpec(8))); slices.Contains(hosts, slow) {
 		t.Errorf("the next job runs on %v, expected none of its ranks on %s", hosts, slow)
+	}
+}
+
+func TestGrowthMovesNoCopyToAnotherHost(t *testing.T) {
+	h := newDiskHarness(t, 4)
+	for index := range 4 {
+		h.setDiskBytes("host-"+strconv.Itoa(index), imageBytes*13/4)
+	}
+	job := h.submit(newLargeSpec(3))
+	h.check(h.reportStarted(job))
+	request, err := h.buildCommit(job)
+	h.check(err)
+	for _, image := range request.Checkpoint.Ranks {
+		image.SizeBytes = imageBytes / 2
+	}
+	h.check(h.core.CommitCheckpoint(job.GetCoordinator(), request))
+	h.flush()
+	job = h.commitImages(h.getJob(job.GetId()), imageBytes*9/10, gangpb.Continuation_CONTINUATION_RUN)
+	h.advance(5 * time.Second)
+	plan, err := h.core.PlanCheckpoint(job.GetCoordinator(), &gangpb.PlanCheckpointRequest{Job: getFence(job)})
+	h.check(err)
+	for rank, image := range job.GetCheckpoint().GetRanks() {
+		if replica := plan.GetRankReplicas()[rank]; !holdsCopy(image, replica) {
+			t.Errorf("rank %d has the replica host %s, expected one of %v", rank, replica, image.GetHolders())
+		}
+	}
+}
+
+func TestCutThatSendsAWholeImageStartsEarlier(t *testing.T) {
+	h := newDiskHarness(t, 5)
+	job := h.runLargeJob(3, imageBytes/4)
+	getDelay := func(avoidHosts ...string) time.Duration {
+		plan, err := h.core.PlanCheckpoint(job.GetCoordinator(), &gangpb.PlanCheckpointRequest{
+			Job: getFence(job), Deadline: durationpb.New(time.Minute), ExpectedDuration: durationpb.New(2 * time.Second), AvoidHosts: avoidHosts,
+		})
+		h.check(err)
+		return plan.GetDelay().AsDuration()
+	}
+	if usual, early := getDelay(), getDelay(job.GetCheckpoint().GetRanks()[0].GetHolders()[1].GetHost()); early > usual-6*time.Second {
+		t.Errorf("the cut starts after %v, expected 6s before the %v of one that sends a quarter", early, usual)
 	}
 }

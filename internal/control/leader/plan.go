@@ -77,6 +77,7 @@ func (c *Core) reserveCut(j *job, writers []string, request *gangpb.PlanCheckpoi
 		// With no measurement, assume the longest cut that can be repeated without holds.
 		duration = interval / 2
 	}
+	duration = max(duration, min(j.extendForWholeImages(duration), interval/3))
 	var reserved []scheduler.Cut
 	for _, other := range c.jobs {
 		if other != j && other.cut != nil {
@@ -94,6 +95,17 @@ func (c *Core) reserveCut(j *job, writers []string, request *gangpb.PlanCheckpoi
 	cut.Start = c.now.Add(delay)
 	j.cut = &cut
 	return delay
+}
+
+// extendForWholeImages takes the duration of a cut that sends changes. It returns more if a planned replica host lacks its image.
+func (j *job) extendForWholeImages(duration time.Duration) time.Duration {
+	previous := j.GetCheckpoint()
+	for index, image := range previous.GetRanks() {
+		if !isHolder(image, j.getPlannedReplica(index)) {
+			return time.Duration(min(float64(duration)*float64(sumRankImageBytes(previous))/float64(max(previous.GetStoredBytes(), 1)), float64(MaxDuration)))
+		}
+	}
+	return duration
 }
 
 func (j *job) measureCutCost() (cost scheduler.CutCost) {
