@@ -95,7 +95,7 @@ func TestSlowReplicaHostIsReplacedWithinTheCut(t *testing.T) {
 
 func TestReplicaHostStaysIfAWholeImageWouldTakeLonger(t *testing.T) {
 	runReplicaScenario(t, 3*wholeImageTime, func(s *scenario, replica *host) bool {
-		replica.receivedBytesPerSecond = replica.bytesPerSecond / 2.5
+		replica.receivedBytesPerSecond = replica.bytesPerSecond / 4
 		s.beginSave()
 		return false
 	})

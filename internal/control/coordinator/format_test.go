@@ -44,6 +44,7 @@ func formatRequest(message proto.Message) string {
 		appendIf(request.GetPause() != nil, "is_paused=%t", request.GetPause().GetIsPaused())
 		appendIf(request.GetFreeze().GetOmitsRanks(), "omits_ranks")
 		appendIf(request.GetRedirect() != nil, "of=%d replicas=%v", request.GetRedirect().GetOperation(), request.GetRedirect().GetReplicas())
+		appendIf(request.GetRedirect().GetTargetBytesPerSecond() > 0, "target=%dMiB/s", request.GetRedirect().GetTargetBytesPerSecond()>>20)
 		replicas := request.GetSave().GetPlan().GetRankReplicas()
 		appendIf(strings.Contains(fmt.Sprint(replicas), "other-"), "replicas=%v", replicas)
 		appendIf(request.GetFinish() != nil && request.SavedOperation == request.Operation, "committed")

@@ -39,8 +39,12 @@ type replica struct {
 	transferredBytes uint64
 	progressTime     time.Time
 	meter            rateMeter
+	// lagTime is zero unless the copy has lagged behind the others since then.
+	lagTime time.Time
 	// trial describes the transfer that was given up for slowness, until the one to host has a rate.
 	trial *copyEstimate
+	// hasSecondTrial is set once a third host has been requested.
+	hasSecondTrial bool
 }
 
 // replacement is the reason for which entry needs another host. Exactly one of the other fields is set.
@@ -83,11 +87,15 @@ type replicaTable struct {
 	hadOutage bool
 	// reviewTime is the earliest next comparison of the copies' progress.
 	reviewTime time.Time
+	// targetRates has the cutSchedule.targetRate that each writer has been sent. hasTargetRate is set once this step has measured it.
+	targetRates   map[string]uint64
+	hasTargetRate bool
 }
 
 func (c *Coordinator) newReplicaTable(plan *gangpb.CheckpointPlan, command *workerpb.Command) *replicaTable {
 	maps.Copy(c.job.Addresses, plan.Addresses)
 	table := &replicaTable{save: command.GetSave(), reported: map[string][]*replica{}, answers: map[string]*workerpb.Result{}}
+	table.targetRates = map[string]uint64{}
 	for index, host := range append(slices.Clip(plan.RankReplicas), plan.DirectoryReplica) {
 		writer := c.job.Coordinator
 		if index < len(plan.RankReplicas) {
@@ -183,7 +191,7 @@ func (c *Coordinator) reviewReplicas(owner protocol) {
 	}
 	if len(failed) > 0 {
 		c.requestReplacements(owner, failed, nil)
-	} else if slow, avoidHosts := c.reviewSlowCopies(current); len(slow) > 0 {
+	} else if slow, avoidHosts := c.reviewSlowCopies(owner.getOperation()); len(slow) > 0 {
 		c.requestReplacements(owner, slow, avoidHosts)
 	}
 }
@@ -249,7 +257,9 @@ func (c *Coordinator) applyReplacements(owner protocol, replacements []replaceme
 				table.failures = append(table.failures, r.failure)
 			}
 		case r.failure == nil:
-			entry.trial, table.reviewTime = nil, c.now.Add(c.getRateWindow())
+			if table.reviewTime = c.now.Add(c.getRateWindow()); r.formerHost != "" {
+				entry.trial = nil
+			}
 			continue
 		case r.failure.Cause.GetKind() == gangpb.CauseDiskFull && !entry.isRepeated:
 			// A full store frees its provisional images and its garbage.

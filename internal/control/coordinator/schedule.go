@@ -50,6 +50,8 @@ type cutSchedule struct {
 	failedReplicas []failedReplica
 	// isRefusalReported is set once an event has said why the leader plans no cut.
 	isRefusalReported bool
+	// targetRate is workerpb.Redirect.TargetBytesPerSecond from the newest step since the last commit that has measured it, or 0.
+	targetRate uint64
 	// slowHostTimes dates the finding that a host is the slow end of a copy. unreportedSlowHosts go into the next request for a plan.
 	slowHostTimes       map[string]time.Time
 	unreportedSlowHosts []string
@@ -131,7 +133,7 @@ func (c *Coordinator) newPlanRequest() *gangpb.PlanCheckpointRequest {
 func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 	s := &c.schedule
 	s.abortCount, s.heldAbortCount, s.timeoutCount, s.isRefusalReported = 0, 0, 0, false
-	s.abortedOperation, s.wasDiskFull = 0, false
+	s.abortedOperation, s.wasDiskFull, s.targetRate = 0, false, 0
 	for index := range s.failedReplicas {
 		s.failedReplicas[index].awaitsCommit = false
 	}

@@ -4,14 +4,18 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
 // A commit waits for the last second copy, and the slowest of hundreds of paths is many times slower than the typical one.
 // A late copy therefore gets another replica host on trial. If that is no faster, the writer is the slow end, and the copy
 // returns to the host that has most of it. See journal/save-tail.md.
 const (
-	// A copy is slow if it needs slowCopyFactor times the time of all its writer's remaining bytes at the typical rate.
+	// A copy lags if it needs slowCopyFactor times the time of all its writer's remaining bytes at the typical rate.
 	slowCopyFactor = 2
+	// No writer's pacing keeps it more than targetRateDivisor times below the typical rate.
+	targetRateDivisor = 1.5
 	// minTrialGain is the ratio of the new rate to the former that shows the former host to be slow.
 	minTrialGain = 1.5
 	// redirectionPeriod is the least time from a trial that gained nothing to the image's next. A slow host is remembered for as long.
@@ -47,6 +51,8 @@ type copyReview struct {
 	typicalRate float64
 	// estimates has the unfinished copies whose rate is known.
 	estimates map[*replica]copyEstimate
+	// isSlow is set for those that have lagged for a window.
+	isSlow map[*replica]bool
 	// isFast is set for both ends of a copy that is not slow. slowPeers has, for each end of a slow copy, the other ends.
 	isFast    map[string]bool
 	slowPeers map[string]map[string]bool
@@ -55,7 +61,7 @@ type copyReview struct {
 
 func (c *Coordinator) newCopyReview(current *step) *copyReview {
 	r := &copyReview{step: current, estimates: map[*replica]copyEstimate{}, isFast: map[string]bool{}, slowPeers: map[string]map[string]bool{}}
-	r.wasSlow = c.wasSlowHost
+	r.isSlow, r.wasSlow = map[*replica]bool{}, c.wasSlowHost
 	if r.writers, r.typicalRate = current.measureWriters(c.getRateWindow()); r.typicalRate == 0 {
 		return nil
 	}
@@ -73,10 +79,17 @@ func (c *Coordinator) newCopyReview(current *step) *copyReview {
 		if !isPending[entry] && entry.meter.newest.time.After(entry.meter.first.time) {
 			rate = entry.meter.newest.computeRateSince(entry.meter.first)
 		}
-		if r.isSlow(entry) {
+		if !r.isLagging(entry) {
+			entry.lagTime = time.Time{}
+		} else if entry.lagTime.IsZero() {
+			entry.lagTime = c.now
+		}
+		// The rates of healthy hosts drop severalfold for a window, until the target rate ends that.
+		r.isSlow[entry] = !entry.lagTime.IsZero() && c.now.Sub(entry.lagTime) >= c.getRateWindow()
+		if r.isSlow[entry] {
 			r.addSlowPeer(entry.writer, entry.host)
 			r.addSlowPeer(entry.host, entry.writer)
-		} else if slowCopyFactor*rate >= r.typicalRate {
+		} else if entry.lagTime.IsZero() && slowCopyFactor*rate >= r.typicalRate {
 			r.isFast[entry.writer], r.isFast[entry.host] = true, true
 		}
 	}
@@ -107,7 +120,7 @@ func (c *Coordinator) isTransferPreempted(entry *replica) bool {
 	return c.isInOutage() || c.migration != nil && (isMoving(entry.writer) || isMoving(entry.host))
 }
 
-func (r *copyReview) isSlow(entry *replica) bool {
+func (r *copyReview) isLagging(entry *replica) bool {
 	estimate, isKnown := r.estimates[entry]
 	return isKnown && (estimate.bytesPerSecond == 0 ||
 		estimate.remainingBytes/estimate.bytesPerSecond > slowCopyFactor*r.writers[entry.writer].remainingBytes/r.typicalRate)
@@ -138,14 +151,15 @@ func (r *copyReview) listUnsuitableHosts() []string {
 }
 
 // reviewSlowCopies returns the replacements that begin or revert a trial, and the hosts that they must avoid.
-func (c *Coordinator) reviewSlowCopies(current *step) (replacements []replacement, avoidHosts []string) {
+func (c *Coordinator) reviewSlowCopies(owner *operation) (replacements []replacement, avoidHosts []string) {
+	current := owner.step
 	table := current.replicas
 	if c.now.Before(table.reviewTime) {
 		return nil, nil
 	}
 	table.reviewTime = c.now.Add(c.getRateWindow() / 10)
 	r := c.newCopyReview(current)
-	if r == nil {
+	if c.sendTargetRate(owner, r); r == nil {
 		return nil, nil
 	}
 	for _, host := range slices.Sorted(maps.Keys(r.slowPeers)) {
@@ -159,13 +173,31 @@ func (c *Coordinator) reviewSlowCopies(current *step) (replacements []replacemen
 	return replacements, r.listUnsuitableHosts()
 }
 
+// sendTargetRate keeps the pacing of single writers from prolonging the step. r is nil until the step has a typical rate.
+func (c *Coordinator) sendTargetRate(owner *operation, r *copyReview) {
+	table := owner.step.replicas
+	if r != nil && !table.hasTargetRate {
+		table.hasTargetRate, c.schedule.targetRate = true, uint64(r.typicalRate/targetRateDivisor)
+	}
+	var writers []string
+	for _, writer := range owner.step.hosts {
+		if table.targetRates[writer] != c.schedule.targetRate && len(owner.step.listPendingCopies(writer)) > 0 {
+			table.targetRates[writer], writers = c.schedule.targetRate, append(writers, writer)
+		}
+	}
+	if len(writers) > 0 {
+		step := &workerpb.Redirect{Operation: owner.number, TargetBytesPerSecond: c.schedule.targetRate}
+		c.broadcast(writers, 0, &workerpb.Command{Step: &workerpb.Command_Redirect{Redirect: step}}, func(results, *workerpb.Failure) {})
+	}
+}
+
 // reviewWriter tries other hosts in place of one replica host at a time, since all of the writer's copies are slow if the writer is.
 func (c *Coordinator) reviewWriter(r *copyReview, writer string) (replacements []replacement) {
 	progress := r.writers[writer]
 	if slices.ContainsFunc(progress.pending, func(entry *replica) bool { return entry.trial != nil }) {
 		for _, entry := range progress.pending {
-			if estimate, isKnown := r.estimates[entry]; isKnown && entry.trial != nil && !c.endTrial(r, entry, estimate) {
-				replacements = append(replacements, replacement{entry: entry, formerHost: entry.trial.host})
+			if estimate, isKnown := r.estimates[entry]; isKnown && entry.trial != nil {
+				replacements = append(replacements, c.endTrial(r, entry, estimate)...)
 			}
 		}
 		return replacements
@@ -174,12 +206,15 @@ func (c *Coordinator) reviewWriter(r *copyReview, writer string) (replacements [
 	for _, entry := range progress.pending {
 		estimate := r.estimates[entry]
 		switch {
-		case !r.isSlow(entry):
+		case !r.isSlow[entry]:
 		case estimate.bytesPerSecond > 0 && r.isSlowEnd(writer) || c.now.Sub(c.redirectionTimes[entry.index]) < redirectionPeriod:
 			if estimate.bytesPerSecond > 0 && !r.isFast[writer] {
 				changeSeconds = max(changeSeconds, estimate.changeBytes/estimate.bytesPerSecond)
 			}
 		case len(entry.formerHosts) < maxReplacementCount && (len(replacements) == 0 || replacements[0].entry.host == entry.host):
+			if !r.isSlowEnd(entry.host) {
+				estimate.changeBytes = 0 // One path says too little about the next cut.
+			}
 			otherBytes := progress.remainingBytes - estimate.remainingBytes
 			replaced := copyEstimate{remainingBytes: float64(entry.pending.SizeBytes) + otherBytes, changeBytes: estimate.changeBytes, bytesPerSecond: r.typicalRate}
 			if estimate.computeSeconds() > replaced.computeSeconds()+c.getRateWindow().Seconds() {
@@ -191,30 +226,29 @@ func (c *Coordinator) reviewWriter(r *copyReview, writer string) (replacements [
 	return replacements
 }
 
-// endTrial reports whether the copy stays with its new host, for which it has estimate.
-func (c *Coordinator) endTrial(r *copyReview, entry *replica, estimate copyEstimate) (isKept bool) {
+// endTrial returns nil if the copy stays with its new host, for which it has estimate.
+func (c *Coordinator) endTrial(r *copyReview, entry *replica, estimate copyEstimate) []replacement {
 	former := entry.trial
-	estimate.changeBytes = former.changeBytes
-	isFaster := estimate.bytesPerSecond > 0 && estimate.bytesPerSecond >= minTrialGain*former.bytesPerSecond
-	if !isFaster {
+	switch {
+	case estimate.bytesPerSecond > 0 && estimate.bytesPerSecond >= minTrialGain*former.bytesPerSecond:
+		c.recordSlowHost(former.host)
+	case r.isFast[entry.writer] && len(entry.formerHosts) == 1 && !entry.hasSecondTrial:
+		// Both replica hosts may be slow.
+		entry.hasSecondTrial = true
+		return []replacement{{entry: entry, trial: former}}
+	default:
 		// A smaller difference is chance.
 		estimate.bytesPerSecond = min(estimate.bytesPerSecond, former.bytesPerSecond)
-	}
-	switch {
-	case isFaster:
-		c.recordSlowHost(former.host)
-	case r.isFast[entry.writer] && len(entry.formerHosts) == 1:
-		// Both replica hosts may be slow.
-	default:
 		c.redirectionTimes[entry.index] = c.now
 		if !r.isFast[entry.writer] && estimate.bytesPerSecond > 0 {
 			c.recordSlowHost(entry.writer)
 		}
 	}
-	if isKept = estimate.computeSeconds() <= former.computeSeconds(); isKept {
-		entry.trial = nil
+	if estimate.changeBytes = former.changeBytes; estimate.computeSeconds() > former.computeSeconds() {
+		return []replacement{{entry: entry, formerHost: former.host}}
 	}
-	return isKept
+	entry.trial = nil
+	return nil
 }
 
 func (c *Coordinator) wasSlowHost(host string) bool {

@@ -30,8 +30,10 @@ type linkScenario struct {
 	// A host sends and receives that many times slower than normal. A negative factor stops its transfers after one second.
 	sendFactors, receiveFactors map[string]float64
 	// changeShares is the part of a writer's images that their first replica hosts lack. The default is all.
-	changeShares   map[string]float64
-	spareHosts     []string
+	changeShares map[string]float64
+	spareHosts   []string
+	// isPaced ends a host's sendFactors once it is told the target rate.
+	isPaced        bool
 	needsPresave   bool
 	holdsLateSaves bool
 
@@ -84,6 +86,9 @@ func (s *linkScenario) advanceCopies(writer string) (copies []*workerpb.PendingC
 	ranks := s.listActiveRanks(writer)
 	for _, rank := range ranks {
 		state := s.copies[rank]
+		if s.isPaced && s.countLines(writer+" <- Redirect operation=0 of=2 replicas=map[] target=68MiB/s") > 0 {
+			delete(s.sendFactors, writer)
+		}
 		factor := max(cmp.Or(s.sendFactors[writer], 1)*float64(len(ranks)), s.receiveFactors[state.host])
 		byteCount := min(imageBytes/imageSeconds/factor*coordinator.TickInterval.Seconds(), s.getMissingBytes(rank))
 		if s.receiveFactors[state.host] < 0 && s.now.Sub(s.saveTime) > time.Second {
@@ -197,17 +202,20 @@ func TestSlowCopies(t *testing.T) {
 		maxSeconds                         float64
 	}{
 		"a slow receiver is replaced long before the others finish": {
-			"hosts=(a,b,c)", func(s *linkScenario) { s.setSlowHost("replica-of-c", 3) }, "A B x", "replica-of-c", 1, 14,
+			"hosts=(a,b,c)", func(s *linkScenario) { s.setSlowHost("replica-of-c", 3) }, "A B x", "replica-of-c", 1, 17,
 		},
 		"a receiver that is a little slower stays": {
 			"hosts=(a,b,c)", func(s *linkScenario) { s.setSlowHost("replica-of-c", 1.8) }, "A B C", "", 0, 19,
+		},
+		"a writer that only its pacing slows keeps its replica host": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.sendFactors["c"], s.isPaced = 5, true }, "A B C", "", 0, 13,
 		},
 		"a host that only has more to save keeps its replica host": {
 			"hosts=(a,b,c)", func(s *linkScenario) { s.changeShares = map[string]float64{"a": 0.1, "b": 0.1} }, "A B C", "", 0, 11,
 		},
 		"a host with more ranks keeps its replica hosts": {"hosts=(a,b,c,c,c,c)", func(*linkScenario) {}, "A B C C C C", "", 0, 41},
 		"the whole image is sent if that beats the changes": {
-			"hosts=(a,b,c)", func(s *linkScenario) { s.changeShares, s.receiveFactors["replica-of-c"] = incremental, 5 }, "A B x", "replica-of-c", 1, 14,
+			"hosts=(a,b,c)", func(s *linkScenario) { s.changeShares, s.receiveFactors["replica-of-c"] = incremental, 5 }, "A B x", "replica-of-c", 1, 17,
 		},
 		"few changes stay on a slow path": {
 			"hosts=(a,b,c)", func(s *linkScenario) {
@@ -221,19 +229,19 @@ func TestSlowCopies(t *testing.T) {
 			"hosts=(a,b,c,d,e) ring", func(s *linkScenario) { s.setSlowHost("c", 5) }, "b x d e a", "c", 1, 51,
 		},
 		"a writer that receives fast tries a third host": {
-			"hosts=(a,b,c,d,e) ring", func(s *linkScenario) { s.receiveFactors["c"], s.receiveFactors["x"] = 8, 7 }, "b y d e a", "x", 2, 18,
+			"hosts=(a,b,c,d,e) ring", func(s *linkScenario) { s.receiveFactors["c"], s.receiveFactors["x"] = 8, 7 }, "b y d e a", "c", 2, 21,
 		},
 		"only the slow image of a host with several is redirected": {
 			"hosts=(a,b,c,c,d,e) ring", func(s *linkScenario) { s.receiveFactors["d"], s.changeShares = 20, map[string]float64{"c": 0.9} }, "b c c x e a", "d", 1, 23,
 		},
 		"a replica host whose disk hangs is replaced long before the step times out": {
-			"hosts=(a,b,c)", func(s *linkScenario) { s.receiveFactors["replica-of-c"] = -1 }, "A B x", "replica-of-c", 1, 42,
+			"hosts=(a,b,c)", func(s *linkScenario) { s.receiveFactors["replica-of-c"] = -1 }, "A B x", "replica-of-c", 1, 45,
 		},
 		"a new replica host that hangs is given up for the slow one": {
 			"hosts=(a,b,c)", func(s *linkScenario) { s.receiveFactors["replica-of-c"], s.receiveFactors["x"] = 4, -1 }, "A B C", "", 2, 72,
 		},
 		"the save that follows a presave keeps the new replica host": {
-			"hosts=(a,b,c)", func(s *linkScenario) { s.needsPresave, s.receiveFactors["replica-of-c"] = true, 5 }, "A B x", "replica-of-c", 1, 25,
+			"hosts=(a,b,c)", func(s *linkScenario) { s.needsPresave, s.receiveFactors["replica-of-c"] = true, 5 }, "A B x", "replica-of-c", 1, 27,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -277,7 +285,7 @@ func TestTimeoutAvoidsTheNewReplicaHostToo(t *testing.T) {
 	s.receiveFactors["replica-of-c"], s.receiveFactors["x"] = -1, -1
 	s.runLine("checkpoint")
 	s.runUntil(func() bool { return s.countLines("timed out") > 0 && s.countLines("checkpoint 1 started") == 2 })
-	if s.countLines("leader <- PlanCheckpoint avoid=[c x replica-of-c]") != 1 {
+	if s.countLines("leader <- PlanCheckpoint avoid=[c replica-of-c x]") != 1 {
 		t.Errorf("expected the second plan to avoid both replica hosts:\n%s", strings.Join(s.lines, "\n"))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
@@ -123,6 +124,9 @@ func (t *replicaTable) recordFailure(attempt *replicaAttempt, failure *workerpb.
 func (t *replicaTable) redirect(sequence uint64, step *workerpb.Redirect) {
 	if t == nil || step.Operation != t.operation {
 		return
+	}
+	if step.TargetBytesPerSecond > 0 {
+		pacing.GetTransfer(t.ctx, nil).SetTargetRate(step.TargetBytesPerSecond)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

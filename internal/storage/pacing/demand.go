@@ -49,6 +49,7 @@ type Transfer struct {
 	// dueTime is when the last byte should have been sent, or zero.
 	dueTime       time.Time
 	expectedBytes atomic.Int64
+	targetRate    atomic.Uint64
 	admittedBytes int64
 	// admissionTime is when the latest frame began.
 	startTime, admissionTime time.Time
@@ -90,8 +91,20 @@ func (t *Transfer) mayWaitForRanks(now time.Time) bool {
 	return t.GetClass() < Precopy && t.computeLag(now) < severeLag
 }
 
-// computeFloorRate returns the bytes per second with which a late transfer catches up, or 0.
+// SetTargetRate makes the transfer ignore queueing delay below bytesPerSecond, unless it is nil. It still keeps to the phases of ranks.
+func (t *Transfer) SetTargetRate(bytesPerSecond uint64) {
+	if t != nil {
+		t.targetRate.Store(bytesPerSecond)
+	}
+}
+
+// computeFloorRate returns the bytes per second that the transfer needs whatever the delay, or 0.
 func (t *Transfer) computeFloorRate(now time.Time) float64 {
+	return max(t.computeCatchUpRate(now), float64(t.targetRate.Load()))
+}
+
+// computeCatchUpRate returns the bytes per second with which a late transfer meets its deadline, or 0.
+func (t *Transfer) computeCatchUpRate(now time.Time) float64 {
 	if t.computeLag(now) <= slightLag {
 		return 0
 	}

@@ -38,3 +38,16 @@ func TestLateWindowFollowsTheQueueOfOtherTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestTargetRateHoldsBehindAStandingQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const targetRate = 30 * mebibyte
+		link := newTestLink(t, linkRate)
+		save := link.startTransfer(link.addSender(0), Demand{Class: Save}, 0)
+		time.Sleep(400 * time.Millisecond)
+		link.foreignDelay.Store(int64(30 * time.Millisecond))
+		save.transfer.SetTargetRate(targetRate)
+		time.Sleep(2 * time.Second)
+		checkRate(t, "the save", measureRates(func() { time.Sleep(5 * time.Second) }, save)[0], 0.85*targetRate, 1.05*targetRate)
+	})
+}

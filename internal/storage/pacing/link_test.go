@@ -114,12 +114,14 @@ func (s *testSocket) send(byteCount int) (acknowledgmentTime time.Time) {
 type testTransfer struct {
 	sentBytes atomic.Int64
 	senders   sync.WaitGroup
+	transfer  *Transfer
 }
 
 // startTransfer sends byteCount bytes, or until the test ends if that is 0.
 func (l *testLink) startTransfer(p *Pacer, demand Demand, byteCount int64) *testTransfer {
 	ctx, transfer, result := l.t.Context(), NewTransfer(demand), &testTransfer{}
 	transfer.AddExpectedBytes(byteCount)
+	result.transfer = transfer
 	var startedBytes atomic.Int64
 	for range 8 {
 		result.senders.Go(func() {

@@ -210,7 +210,7 @@ func (p *Pacer) selectRateLocked(now time.Time) float64 {
 	var transfers []*Transfer
 	var floor float64
 	for _, f := range p.waiting {
-		if !f.transfer.dueTime.IsZero() && !slices.Contains(transfers, f.transfer) {
+		if !slices.Contains(transfers, f.transfer) {
 			rate := f.transfer.computeFloorRate(now)
 			if p.keepsToPhasesLocked(now, f) {
 				rate /= p.phase.computingShare
@@ -258,9 +258,9 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 	return selected
 }
 
-// isLateLocked reports whether a deadline governs f, at the selected rate.
+// isLateLocked reports whether a floor governs f, at the selected rate.
 func (p *Pacer) isLateLocked(now time.Time, f *Frame, rate float64) bool {
-	return rate > p.getControllerLocked().rate || f.transfer.computeFloorRate(now) > 0
+	return rate > p.getControllerLocked().rate || f.transfer.computeCatchUpRate(now) > 0
 }
 
 // mustYieldLocked reports whether f leaves the link to an urgent transfer or to the messages of ranks.
@@ -310,7 +310,7 @@ func (f *Frame) getPriority(now time.Time) Class {
 		return Urgent + 2
 	case f.isAdmitted:
 		return Urgent + 1
-	case f.transfer.computeFloorRate(now) > 0:
+	case f.transfer.computeCatchUpRate(now) > 0:
 		return Urgent
 	}
 	return f.transfer.GetClass()
