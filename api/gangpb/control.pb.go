@@ -1315,7 +1315,7 @@ type ReplicaReplacement struct {
 	ExcludedHosts []string `protobuf:"bytes,4,rep,name=excluded_hosts,json=excludedHosts" json:"excluded_hosts,omitempty"`
 	// The present replica host still works, so another must also have space for the changes of later cuts.
 	IsOptional bool `protobuf:"varint,5,opt,name=is_optional,json=isOptional" json:"is_optional,omitempty"`
-	// If set, the only permitted answer: an earlier replica host of this cut, whose disk has been charged for the copy before.
+	// A host that has a part or all of the copy. It is the answer unless it is absent. An optional replacement then has none.
 	FormerHost    string `protobuf:"bytes,6,opt,name=former_host,json=formerHost" json:"former_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1404,7 +1404,9 @@ type CheckpointPlan struct {
 	DirectoryReplica string                  `protobuf:"bytes,3,opt,name=directory_replica,json=directoryReplica" json:"directory_replica,omitempty"`
 	Addresses        map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Indexed like PlanCheckpointRequest.replacements. An entry is empty if no permitted host has the disk space.
-	Replacements  []string `protobuf:"bytes,30,rep,name=replacements" json:"replacements,omitempty"`
+	Replacements []string `protobuf:"bytes,30,rep,name=replacements" json:"replacements,omitempty"`
+	// The hosts of addresses that some job has recently found to be the slow end of a transfer.
+	SlowHosts     []string `protobuf:"bytes,31,rep,name=slow_hosts,json=slowHosts" json:"slow_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1470,6 +1472,13 @@ func (x *CheckpointPlan) GetAddresses() map[string]*HostAddress {
 func (x *CheckpointPlan) GetReplacements() []string {
 	if x != nil {
 		return x.Replacements
+	}
+	return nil
+}
+
+func (x *CheckpointPlan) GetSlowHosts() []string {
+	if x != nil {
+		return x.SlowHosts
 	}
 	return nil
 }
@@ -2740,13 +2749,15 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\vis_optional\x18\x05 \x01(\bR\n" +
 	"isOptional\x12\x1f\n" +
 	"\vformer_host\x18\x06 \x01(\tR\n" +
-	"formerHost\"\xd1\x02\n" +
+	"formerHost\"\xf0\x02\n" +
 	"\x0eCheckpointPlan\x12/\n" +
 	"\x05delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12#\n" +
 	"\rrank_replicas\x18\x02 \x03(\tR\frankReplicas\x12+\n" +
 	"\x11directory_replica\x18\x03 \x01(\tR\x10directoryReplica\x12D\n" +
 	"\taddresses\x18\x04 \x03(\v2&.gang.v1.CheckpointPlan.AddressesEntryR\taddresses\x12\"\n" +
-	"\freplacements\x18\x1e \x03(\tR\freplacements\x1aR\n" +
+	"\freplacements\x18\x1e \x03(\tR\freplacements\x12\x1d\n" +
+	"\n" +
+	"slow_hosts\x18\x1f \x03(\tR\tslowHosts\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"\xe0\x01\n" +

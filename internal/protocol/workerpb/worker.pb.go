@@ -1083,7 +1083,7 @@ type Redirect struct {
 	Replicas map[uint32]string `protobuf:"bytes,2,rep,name=replicas" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Their control addresses, by name.
 	Addresses map[string]string `protobuf:"bytes,3,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// If not 0, the host lags behind the job's others, and its step should send at this rate in all.
+	// If not 0, the step sends at least at this rate in all, whatever delay that causes.
 	TargetBytesPerSecond uint64 `protobuf:"varint,4,opt,name=target_bytes_per_second,json=targetBytesPerSecond" json:"target_bytes_per_second,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
