@@ -1011,12 +1011,13 @@ func (x *SavedClaim) GetLockIncarnation() uint64 {
 type SubmissionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of gang.v1.ChildJob.
-	RequestId          string          `protobuf:"bytes,1,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
-	JobId              string          `protobuf:"bytes,2,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
-	Number             uint64          `protobuf:"varint,3,opt,name=number" json:"number,omitempty"`
-	State              gangpb.JobState `protobuf:"varint,4,opt,name=state,enum=gang.v1.JobState" json:"state,omitempty"`
-	ExitCode           int32           `protobuf:"varint,5,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
-	HasUnwrittenOutput bool            `protobuf:"varint,6,opt,name=has_unwritten_output,json=hasUnwrittenOutput" json:"has_unwritten_output,omitempty"`
+	RequestId          string           `protobuf:"bytes,1,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
+	JobId              string           `protobuf:"bytes,2,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	Number             uint64           `protobuf:"varint,3,opt,name=number" json:"number,omitempty"`
+	State              gangpb.JobState  `protobuf:"varint,4,opt,name=state,enum=gang.v1.JobState" json:"state,omitempty"`
+	ExitCode           int32            `protobuf:"varint,5,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
+	HasUnwrittenOutput bool             `protobuf:"varint,6,opt,name=has_unwritten_output,json=hasUnwrittenOutput" json:"has_unwritten_output,omitempty"`
+	Cause              gangpb.CauseKind `protobuf:"varint,7,opt,name=cause,enum=gang.v1.CauseKind" json:"cause,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1091,6 +1092,13 @@ func (x *SubmissionResult) GetHasUnwrittenOutput() bool {
 		return x.HasUnwrittenOutput
 	}
 	return false
+}
+
+func (x *SubmissionResult) GetCause() gangpb.CauseKind {
+	if x != nil {
+		return x.Cause
+	}
+	return gangpb.CauseKind(0)
 }
 
 type DailyUsage struct {
@@ -1379,7 +1387,7 @@ var File_internal_control_state_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x17api/gangpb/limits.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcd\x04\n" +
+	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x16api/gangpb/cause.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x17api/gangpb/limits.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcd\x04\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -1484,7 +1492,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"SavedClaim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
-	"\x10lock_incarnation\x18\x03 \x01(\x04R\x0flockIncarnation\"\xd8\x01\n" +
+	"\x10lock_incarnation\x18\x03 \x01(\x04R\x0flockIncarnation\"\x82\x02\n" +
 	"\x10SubmissionResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x15\n" +
@@ -1492,7 +1500,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12'\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x11.gang.v1.JobStateR\x05state\x12\x1b\n" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x120\n" +
-	"\x14has_unwritten_output\x18\x06 \x01(\bR\x12hasUnwrittenOutput\"D\n" +
+	"\x14has_unwritten_output\x18\x06 \x01(\bR\x12hasUnwrittenOutput\x12(\n" +
+	"\x05cause\x18\a \x01(\x0e2\x12.gang.v1.CauseKindR\x05cause\"D\n" +
 	"\n" +
 	"DailyUsage\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x03R\x03day\x12$\n" +
@@ -1559,7 +1568,8 @@ var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(*gangpb.StepHistory)(nil),     // 23: gang.v1.StepHistory
 	(*gangpb.Generation)(nil),      // 24: gang.v1.Generation
 	(gangpb.JobState)(0),           // 25: gang.v1.JobState
-	(*gangpb.Usage)(nil),           // 26: gang.v1.Usage
+	(gangpb.CauseKind)(0),          // 26: gang.v1.CauseKind
+	(*gangpb.Usage)(nil),           // 27: gang.v1.Usage
 }
 var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
@@ -1600,14 +1610,15 @@ var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	7,  // 35: gang.state.v1.JobRecord.submission_results:type_name -> gang.state.v1.SubmissionResult
 	6,  // 36: gang.state.v1.JobRecord.claims:type_name -> gang.state.v1.SavedClaim
 	25, // 37: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
-	26, // 38: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
-	8,  // 39: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
-	16, // 40: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	26, // 38: gang.state.v1.SubmissionResult.cause:type_name -> gang.v1.CauseKind
+	27, // 39: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	8,  // 40: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	16, // 41: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
