@@ -50,7 +50,7 @@ func buildEnvironment(inherited, requested []string) (environment, error) {
 			selected[name] = guest.TemporaryDirectory
 		}
 	}
-	if options, isSet := selected["ASAN_OPTIONS"]; isSet {
+	if options, isSet := selected["ASAN_OPTIONS"]; isSet && !strings.HasPrefix(options, "verify_asan_link_order=0") {
 		// The user's value replaces the VM's, without which AddressSanitizer refuses a preloaded library.
 		selected["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + options
 	}

@@ -204,7 +204,9 @@ func (c *jobCluster) FollowJob(ctx context.Context, id string, _ func(*gangpb.Jo
 			return nil, errInvalidJobID
 		}
 		if job := result.GetSummaries()[index]; hasEnded(job) {
-			return &gangpb.Job{Id: id, Number: job.GetNumber(), ExitCode: job.GetExitCode(), HasUnfetchedOutput: job.GetHasUnwrittenOutput()}, nil
+			return &gangpb.Job{
+				Id: id, Number: job.GetNumber(), State: job.GetState(), Cause: &gangpb.Cause{Kind: job.GetCause()}, ExitCode: job.GetExitCode(), HasUnfetchedOutput: job.GetHasUnwrittenOutput(),
+			}, nil
 		}
 		if err := retry.Sleep(ctx, jobPollInterval); err != nil {
 			return nil, err

@@ -72,10 +72,27 @@ func (s *Session) runSacct(ctx context.Context, line commandLine) error {
 	jobs = slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool {
 		return end.Before(s.Now) && job.GetSubmitTime() > end.Unix() || hasEnded(job) && job.GetEndTime() < start.Unix()
 	})
-	if jobs, err = s.filterJobs(filterStates(jobs, states, getAccountState), line, cluster); err != nil {
+	jobs = slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool {
+		return states != nil && !slices.ContainsFunc(states, func(state jobState) bool { return s.hadState(job, state, start, end) })
+	})
+	if jobs, err = s.filterJobs(jobs, line, cluster); err != nil {
 		return err
 	}
 	return s.writeAccounts(line, columns, jobs)
+}
+
+// hadState reports whether a job that existed between start and end had state then.
+func (s *Session) hadState(job *gangpb.JobSummary, state jobState, start, end time.Time) bool {
+	isPast, hasStarted := end.Before(s.Now), job.GetStartTime() != 0
+	switch {
+	case state == getAccountState(job) && (!isPast || hasEnded(job) && job.GetEndTime() <= end.Unix()):
+		return true
+	case !start.Before(s.Now):
+		return false
+	case state == statePending:
+		return !hasStarted || job.GetStartTime() > max(start.Unix(), job.GetSubmitTime())
+	}
+	return state == stateRunning && hasStarted && (!isPast || job.GetStartTime() <= end.Unix())
 }
 
 func (s *Session) parseTimeWindow(line commandLine) (start, end time.Time, err error) {
@@ -158,7 +175,6 @@ func (s *Session) listAccountFields() []accountField {
 		{"Comment", 14, func(j summary) string { return j.GetSlurm().GetComment() }},
 		{"CPUTime", 10, func(j summary) string { return formatClock(getCPUSeconds(j)) }},
 		{"CPUTimeRAW", 10, func(j summary) string { return formatNumber(getCPUSeconds(j)) }},
-		{"DerivedExitCode", 15, formatExitCode},
 		{"Elapsed", 10, func(j summary) string { return formatClock(j.GetRunSeconds()) }},
 		{"ElapsedRaw", 10, func(j summary) string { return formatNumber(j.GetRunSeconds()) }},
 		{"Eligible", 19, func(j summary) string { return s.formatTime(max(j.GetSubmitTime(), j.GetBeginTime()), "Unknown") }},

@@ -307,7 +307,15 @@ func waitForJobs(ctx context.Context, cluster Cluster, jobs []*gangpb.Job) error
 		if job.GetHasUnfetchedOutput() || slices.ContainsFunc(job.GetOutputDelivery().GetWarnings(), dirformat.IsConflict) {
 			return fmt.Errorf("the output of job %d is not written, or has a conflict; see `gang status %[1]d`", job.GetNumber())
 		}
-		highest = max(highest, ExitCode(job.GetExitCode()))
+		highest = max(highest, getWaitExitCode(job))
 	}
 	return highest
+}
+
+// getWaitExitCode returns 1 for a job that was ended by a signal, as Slurm does.
+func getWaitExitCode(job *gangpb.Job) ExitCode {
+	if cause := job.GetCause().GetKind(); job.GetState() == gangpb.JobState_JOB_STATE_CANCELED || cause == gangpb.CauseTimeLimit || cause == gangpb.CauseMemoryLimit {
+		return 1
+	}
+	return ExitCode(job.GetExitCode())
 }

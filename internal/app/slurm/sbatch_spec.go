@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/config"
 	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/host/mpienv"
 )
 
 // scriptLauncher is the program of a job of sbatch. Its standard input is the script. Its arguments are an open mode for
@@ -41,6 +43,10 @@ exec >>"$3"
 if [ "$4" = "$3" ]; then exec 2>&1; else exec 2>>"$4"; fi
 exec <"$2" "$gang_directory/slurm_script" "${@:5}"`
 
+// allocationVariables matches the entries that describe the job or the step in which sbatch runs, if any.
+var allocationVariables = regexp.MustCompile(`^SLURM_((JOB|ARRAY_|STEP|SUBMIT_|NODE|TASK|NTASKS|CPUS_|MEM_PER_|SRUN_COMM_|TOPOLOGY_|HET_|PMI|CPU_BIND_)\w*|` +
+	`NPROCS|NNODES|PROCID|LOCALID|GTIDS|RESTART_COUNT|CLUSTER_NAME|OPEN_MODE|LAUNCH_NODE_IPADDR|PRIO_PROCESS|UMASK)=`)
+
 // loginTimeout bounds the user's login scripts.
 const loginTimeout = 30 * time.Second
 
@@ -59,6 +65,7 @@ func (s *Session) buildSpec(ctx context.Context, r *batchRequest, script batchSc
 	if submitter.Environment, job.Environment, err = s.selectEnvironment(ctx, r.getValue("export")); err != nil {
 		return nil, fmt.Errorf("--export: %w", err)
 	}
+	submitter.Environment = mpienv.RemoveDefaultThreadCount(submitter.Environment, int(job.CPUsPerRank))
 	job.Name = cmp.Or(r.getValue("job-name"), script.defaultName)
 	job.InputDirectory = cmp.Or(r.getValue("chdir"), ".")
 	job.OutputDirectory, job.Programs = job.InputDirectory, []config.Program{{Command: []string{"/bin/bash"}}}
@@ -170,8 +177,9 @@ func addLog(spec *gangpb.JobSpec, pattern string) string {
 
 // selectEnvironment returns, for a value of --export, the environment that the job inherits, and the variables that it is given besides.
 func (s *Session) selectEnvironment(ctx context.Context, export string) (inherited, requested []string, err error) {
-	// They describe the job in which sbatch runs, if any.
-	own := slices.DeleteFunc(slices.Clone(s.Submitter.Environment), func(entry string) bool { return strings.HasPrefix(entry, "SLURM_") })
+	own := slices.DeleteFunc(slices.Clone(s.Submitter.Environment), allocationVariables.MatchString)
+	// As in Slurm, its settings pass whatever export says.
+	requested = slices.DeleteFunc(slices.Clone(own), func(entry string) bool { return !strings.HasPrefix(entry, "SLURM_") })
 	items, variables := splitExport(cmp.Or(export, "ALL")), parseVariables(own)
 	mode := ""
 	if index := slices.IndexFunc(items, func(item string) bool { return slices.Contains([]string{"ALL", "NONE", "NIL"}, strings.ToUpper(item)) }); index >= 0 {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/config"
@@ -143,6 +145,9 @@ func cancelJob(ctx context.Context, cluster Cluster, jobID string, isForced bool
 	for {
 		select {
 		case err := <-result:
+			if status.Code(err) == codes.NotFound {
+				return nil // The job was listed, so it has ended and expired since.
+			}
 			return err
 		case <-time.After(cancelPollInterval):
 		}

@@ -28,7 +28,7 @@ func (c *Core) retainSubmissionResults(jobs ...*job) {
 		}
 		results := append(parent.record.GetSubmissionResults(), &statepb.SubmissionResult{
 			RequestId: strings.TrimPrefix(j.record.GetRequestId(), parent.GetId()+"/"), JobId: j.GetId(), Number: j.GetNumber(),
-			State: j.GetState(), ExitCode: j.GetExitCode(), HasUnwrittenOutput: j.explainUnwrittenOutput() != "",
+			State: j.GetState(), Cause: j.GetCause().GetKind(), ExitCode: j.GetExitCode(), HasUnwrittenOutput: j.explainUnwrittenOutput() != "",
 		})
 		parent.record.SubmissionResults = results[max(len(results)-maxSubmissionResultCount, 0):]
 		if !slices.Contains(submitters, parent) {
@@ -63,6 +63,7 @@ func (c *Core) listSummariesForJob(parent *job, request *gangpb.ListJobSummaries
 		return c.ListJobSummaries(request)
 	}
 	return []*gangpb.JobSummary{{
-		Id: result.GetJobId(), Number: result.GetNumber(), State: result.GetState(), ExitCode: result.GetExitCode(), HasUnwrittenOutput: result.GetHasUnwrittenOutput(),
+		Id: result.GetJobId(), Number: result.GetNumber(), State: result.GetState(), Cause: result.GetCause(),
+		ExitCode: result.GetExitCode(), HasUnwrittenOutput: result.GetHasUnwrittenOutput(),
 	}}
 }

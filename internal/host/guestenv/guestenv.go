@@ -36,6 +36,9 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		TemporaryBytes:    job.Spec.MemoryBytesPerRank,
 		Mounts:            listRootMounts(job.Spec, source),
 	}
+	if job.Spec.RunsOnce {
+		config.TemporaryBytes *= uint64(job.Spec.GetVMSize()) // The slots of a node share its memory.
+	}
 	config.ListHiddenPaths = func() []string { return listNodePaths(time.Now().Add(-nodePathsLifetime)) }
 	if job.HasOutboundDestinations() {
 		config.ResolverConfiguration = vnet.ResolverConfiguration

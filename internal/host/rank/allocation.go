@@ -49,6 +49,30 @@ func (r *Rank) addStepCommands(config *sandbox.Config) error {
 	return host.commands.install(host.CommandDirectory)
 }
 
+// getMemoryPoolBytes returns the memory that the script, its launchers and the tasks of a node with several slots share, and otherwise 0.
+func (r *Rank) getMemoryPoolBytes() uint64 {
+	spec := r.getSpec()
+	if slotCount := len(spec.ListVMRanks(uint32(r.index))); spec.RunsOnce && slotCount > 1 {
+		return uint64(slotCount) * spec.GetRankMemoryLimit(0)
+	}
+	return 0
+}
+
+func (r *Rank) releaseMemoryPool() {
+	if r.memoryPool == nil {
+		return
+	}
+	if err := r.memoryPool.Release(); err != nil {
+		r.group.logger.Warn("cannot remove the cgroup of a node's memory", "rank", r.index, "error", err)
+	}
+}
+
+// hasScriptLostAProcessLocked reports whether the kernel has killed a process of sbatch's script at the memory limit, and not one of a task.
+// Slurm fails such a job whatever its exit code.
+func (r *Rank) hasScriptLostAProcessLocked(m *member) bool {
+	return r.getSpec().GetSlurm() != nil && m.rank == 0 && m.wasOOMKilledLocked() && m.countRecordedTaskFailures() == 0
+}
+
 func (r *Rank) describeAllocation() step.Allocation {
 	spec := r.getSpec()
 	return step.Allocation{
@@ -79,7 +103,8 @@ func (r *Rank) buildServerCommand(m *member) sandbox.Command {
 // signalSlots sends signal to the processes of the VM that target selects.
 func (r *Rank) signalSlots(machine *vm.VM, signal syscall.Signal, target gangpb.SignalTarget) {
 	all := machine.ListProcesses()
-	var pids []int
+	var pids, forwardedPIDs []int
+	isForwarded := false
 	for _, serverPID := range r.ListPIDs() {
 		switch {
 		case serverPID == 0:
@@ -91,12 +116,16 @@ func (r *Rank) signalSlots(machine *vm.VM, signal syscall.Signal, target gangpb.
 			if signal == syscall.SIGTERM {
 				step.AnnounceTermination(int(serverPID))
 			}
-			for _, taskPID := range step.ListSlotProcesses(int(serverPID)).Tasks {
-				pids = append(pids, step.ListTaskProcesses(taskPID, all)...)
-			}
+			pids = append(pids, step.ListStepProcesses(int(serverPID), all)...)
+		case step.NeedsForwarding(int(serverPID), signal):
+			forwardedPIDs, isForwarded = append(forwardedPIDs, step.ListStepProcesses(int(serverPID), all)...), true
 		default:
 			pids = all // A server precedes its tasks, so it knows why they exit.
 		}
+	}
+	if isForwarded {
+		step.SignalLaunchersAndScript(all, forwardedPIDs, signal)
+		return
 	}
 	step.SignalProcesses(pids, signal)
 }

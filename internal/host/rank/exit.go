@@ -99,9 +99,17 @@ func (r *Rank) describeMemberExitLocked(m *member, status sandbox.ExitStatus, le
 		exit.Code, exit.Description = 1, leftovers.Failure
 	case m.abortCode != nil:
 		exit.Code, exit.Description = int32(*m.abortCode&0xff), fmt.Sprintf("called MPI_Abort with code %d", *m.abortCode)
-	case exit.Code != 0 && m.wasOOMKilledLocked():
+	case exit.Code != 0 && m.wasOOMKilledLocked() || r.hasScriptLostAProcessLocked(m):
+		if exit.Code == 0 {
+			exit.Code, _ = guestenv.DescribeExit(sandbox.ExitStatus{Signal: syscall.SIGKILL})
+			exit.Description += " after one of its processes was killed"
+		}
 		exit.ExceededMemoryLimit = true
-		exit.Description += fmt.Sprintf(": it exceeded its memory limit of %s (--memory-per-rank)", humanize.IBytes(r.getSpec().GetRankMemoryLimit(m.rank)))
+		if poolBytes := r.getMemoryPoolBytes(); poolBytes > 0 {
+			exit.Description += fmt.Sprintf(": it exceeded its node's memory limit of %s (--memory-per-rank for each slot)", humanize.IBytes(poolBytes))
+		} else {
+			exit.Description += fmt.Sprintf(": it exceeded its memory limit of %s (--memory-per-rank)", humanize.IBytes(r.getSpec().GetRankMemoryLimit(m.rank)))
+		}
 	case status.Signal != 0:
 		exit.UnexplainedKill = status.Signal == syscall.SIGKILL && !r.killRequested
 	case initialized && !finalized:

@@ -94,8 +94,17 @@ func (r *Rank) getTimingPath(m *member) string {
 func (r *Rank) reserveSlot(ctx context.Context, rank int) (slot *zone.Slot, err error) {
 	ctx, cancel := context.WithTimeout(ctx, slotTimeout)
 	defer cancel()
+	reserve := r.group.host.Zones.Reserve
+	if poolBytes := r.getMemoryPoolBytes(); poolBytes > 0 {
+		if r.memoryPool == nil {
+			if r.memoryPool, err = r.group.host.Zones.NewMemoryPool(poolBytes); err != nil {
+				return nil, err
+			}
+		}
+		reserve = r.memoryPool.Reserve
+	}
 	err = retry.Until(ctx, slotRetryDelay, func() (final bool, err error) {
-		slot, err = r.group.host.Zones.Reserve(int(r.getSpec().CpusPerRank), r.getSpec().GetRankMemoryLimit(rank))
+		slot, err = reserve(int(r.getSpec().CpusPerRank), r.getSpec().GetRankMemoryLimit(rank))
 		return !errors.Is(err, zone.ErrExhausted), err
 	})
 	return slot, err

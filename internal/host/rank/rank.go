@@ -56,6 +56,8 @@ type Rank struct {
 	vmConfig  vm.Config
 	// sharedMemory is set in a restored VM with several ranks.
 	sharedMemory *zone.SharedMemory
+	// memoryPool is nil unless getMemoryPoolBytes is above 0.
+	memoryPool *zone.MemoryPool
 	// checkpointCount counts the captures for a checkpoint.
 	checkpointCount atomic.Uint64
 	collapses       collapseControl
@@ -328,6 +330,7 @@ func (r *Rank) Close() {
 			m.timing.Close()
 		}
 	}
+	r.releaseMemoryPool()
 	if err := r.removeFiles(); err != nil {
 		r.group.logger.Warn("cannot remove a rank's files", "rank", r.index, "error", err)
 	}

@@ -108,7 +108,7 @@ func writeFile(path string, contents io.Reader, mode os.FileMode) error {
 
 // BuildServerArguments returns the arguments with which ExecutablePath serves slot. Only slot 0 runs the script.
 func BuildServerArguments(slot int, scriptPath string, scriptArguments []string) []string {
-	arguments := []string{serverName, strconv.Itoa(slot)}
+	arguments := []string{serverName, noticeArgument, strconv.Itoa(slot)}
 	if slot == 0 {
 		arguments = slices.Concat(arguments, []string{scriptPath}, scriptArguments)
 	}
@@ -130,7 +130,7 @@ func (a Allocation) BuildScriptEnvironment(jobEnvironment []string) []string {
 		"NODELIST JOB_NODELIST": launcher.FormatNodes(a.Layout, nodes), "TASKS_PER_NODE": formatCounts(slotCounts),
 		"JOB_CPUS_PER_NODE": formatCounts(cpuCounts), "CPUS_ON_NODE": cpuCounts[0], "PROCID LOCALID NODEID": 0,
 	}), []string{"SLURMD_NODENAME=" + a.getNodeName(0), "PATH=" + launcher.DefaultSearchPath, defaultTemporaryDirectory})
-	environment := guestprogram.MergeEnvironment(defaults, jobEnvironment)
+	environment := guestprogram.MergeEnvironment(mpienv.MarkDefaultThreadCount(defaults, jobEnvironment), jobEnvironment)
 	return launcher.SetVariables(environment, "PATH="+CommandDirectory+":"+launcher.GetVariable(environment, "PATH"))
 }
 

@@ -72,7 +72,7 @@ func (l *launch) run(dialect launcher.Dialect, arguments []string) (exitCode int
 		return 0, err
 	}
 	if cpuCount := step.Request.CPUsPerTask; cpuCount > l.allocation.CPUsPerSlot {
-		l.printMessage(fmt.Sprintf("warning: each task has the %d CPUs and the memory of one slot; submit the job with -c %d to give it more", l.allocation.CPUsPerSlot, cpuCount))
+		l.printMessage(fmt.Sprintf("warning: each task has the %d CPUs of one slot; submit the job with -c %d to give it more", l.allocation.CPUsPerSlot, cpuCount))
 	}
 	if step.InputPath != "" {
 		if l.streams[0], err = os.Open(step.InputPath); err != nil {

@@ -27,7 +27,7 @@ func init() {
 	if name == "srun" {
 		name, arguments = launcherName, append([]string{ExecutablePath}, os.Args...)
 	}
-	if name != serverName && name != launcherName || len(arguments) == 0 {
+	if name != serverName && name != launcherName || len(arguments) < 2 {
 		return
 	}
 	allocation, err := readAllocation()
@@ -38,10 +38,10 @@ func init() {
 	exitCode := 1
 	if name == serverName {
 		var slot int
-		if slot, err = strconv.Atoi(arguments[0]); err == nil {
-			err = runServer(allocation, slot, arguments[1:])
+		if slot, err = strconv.Atoi(arguments[1]); err == nil {
+			err = runServer(allocation, slot, arguments[2:])
 		}
-	} else if len(arguments) > 1 {
+	} else {
 		name = filepath.Base(arguments[1])
 		var dialect launcher.Dialect
 		if dialect, err = launcher.FindDialect(name, arguments[0]); err == nil {

@@ -20,6 +20,9 @@ import (
 // forwardedSignals go from a launcher to its tasks.
 var forwardedSignals = []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGALRM, syscall.SIGXCPU}
 
+// noticeArgument is the first of each server whose job's launchers know notices.
+const noticeArgument = "--notices"
+
 // firstNotice stands for the first of forwardedSignals, and the following signals for the others. Go ignores them by default.
 const firstNotice syscall.Signal = 56
 
@@ -68,6 +71,14 @@ func ListSlotProcesses(serverPID int) (processes SlotProcesses) {
 	return processes
 }
 
+// ListStepProcesses is ListTaskProcesses for all tasks of the server serverPID.
+func ListStepProcesses(serverPID int, candidates []int) (pids []int) {
+	for _, taskPID := range ListSlotProcesses(serverPID).Tasks {
+		pids = append(pids, ListTaskProcesses(taskPID, candidates)...)
+	}
+	return pids
+}
+
 // ListTaskProcesses returns those of candidates that are in the session of the task taskPID, and their descendants.
 func ListTaskProcesses(taskPID int, candidates []int) (pids []int) {
 	for _, pid := range candidates {
@@ -103,6 +114,19 @@ func SignalProcesses(pids []int, signal syscall.Signal) {
 		}
 	}
 	signalEach(pids, others, signal)
+}
+
+// NeedsForwarding reports whether the server's tasks must get signal from their launchers. It holds in a job that a release without
+// notices has started: its launchers ignore those, and would leave their tasks no time to terminate.
+func NeedsForwarding(serverPID int, signal syscall.Signal) bool {
+	commandLine, _ := procfs.ReadFile(serverPID, "cmdline") // The process may have exited.
+	arguments := strings.Split(commandLine, "\x00")
+	return slices.Contains(forwardedSignals, signal) && len(arguments) > 1 && arguments[0] == serverName && arguments[1] != noticeArgument
+}
+
+// SignalLaunchersAndScript is SignalProcesses if NeedsForwarding holds. It leaves out taskPIDs.
+func SignalLaunchersAndScript(pids, taskPIDs []int, signal syscall.Signal) {
+	signalEach(pids, slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return slices.Contains(taskPIDs, pid) }), signal)
 }
 
 // signalEach sends signal to receivers, which are among pids, in their order. Where it can, it signals a whole process

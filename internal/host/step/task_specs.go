@@ -54,8 +54,9 @@ func (s *placedStep) getRanksPerNode() int {
 
 func (s *placedStep) buildTaskSpecs(attributes processAttributes) (specs []*taskSpec) {
 	ranksPerNode, stepVariables := s.getRanksPerNode(), s.listStepVariables()
+	cpuCount := min(cmp.Or(s.Request.CPUsPerTask, s.allocation.CPUsPerSlot), s.allocation.CPUsPerSlot)
 	for _, program := range s.Programs {
-		inherited := launcher.SetVariables(s.filterEnvironment(program.Environment), stepVariables...)
+		inherited := launcher.SetVariables(s.filterEnvironment(mpienv.RemoveDefaultThreadCount(program.Environment, cpuCount)), stepVariables...)
 		if launcher.GetVariable(inherited, "PWD") != "" {
 			inherited = launcher.SetVariables(inherited, "PWD="+filepath.Clean(program.Directory))
 		}
@@ -63,11 +64,11 @@ func (s *placedStep) buildTaskSpecs(attributes processAttributes) (specs []*task
 			rank := len(specs)
 			defaults := slices.Concat(guest.BuildEnvironment(s.TaskSlots[rank]%s.allocation.SlotsPerNode), mpienv.BuildEnvironment(mpienv.Config{
 				Rank: rank, RankCount: len(s.TaskSlots), RanksPerVM: ranksPerNode, PMIDescriptor: mpienv.PMIDescriptor, PMILibrary: guest.PMILibraryPath,
-				CPUCount: min(cmp.Or(s.Request.CPUsPerTask, s.allocation.CPUsPerSlot), s.allocation.CPUsPerSlot), WorldIndex: s.StepNumber,
+				CPUCount: cpuCount, WorldIndex: s.StepNumber,
 			}), []string{fmt.Sprintf("%s=gang-step/%d/%d", pmiAddressVariable, s.StepNumber, rank), defaultTemporaryDirectory})
 			specs = append(specs, &taskSpec{
 				Arguments: program.Arguments, Directory: program.Directory, SearchPath: program.SearchPath, Attributes: attributes,
-				Environment: launcher.SetVariables(guestprogram.MergeEnvironment(defaults, inherited), s.listTaskVariables(rank)...),
+				Environment: launcher.SetVariables(guestprogram.MergeEnvironment(mpienv.MarkDefaultThreadCount(defaults, inherited), inherited), s.listTaskVariables(rank)...),
 				HasInput:    s.InputTask == rank || s.InputTask == launcher.AllTasks, KillsLeftovers: s.Dialect == launcher.Slurm,
 				SlotOutputs: s.listSlotOutputs(rank),
 				StepNumber:  s.StepNumber, Rank: rank, RankCount: len(s.TaskSlots), RanksPerNode: ranksPerNode, ApplicationIndex: program.Index,

@@ -151,8 +151,12 @@ func (g cgroup) setCPUs(set []int) error {
 func (g cgroup) limitMemory(bytes uint64) error {
 	pageBytes := uint64(os.Getpagesize())
 	value := strconv.FormatUint(bytes/pageBytes*pageBytes, 10)
-	_ = g.apply(controllerMemory, setting{"memory.swappiness", "0"}, setting{"memory.swap.max", "0"})
+	g.disableSwap()
 	return g.apply(controllerMemory, setting{"memory.limit_in_bytes", value}, setting{"memory.max", value})
+}
+
+func (g cgroup) disableSwap() {
+	_ = g.apply(controllerMemory, setting{"memory.swappiness", "0"}, setting{"memory.swap.max", "0"}) // The kernel may be unable to swap.
 }
 
 // protectMemory shields that many bytes from reclaim that other cgroups cause.

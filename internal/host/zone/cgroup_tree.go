@@ -27,6 +27,7 @@ const (
 
 	slotPrefix   = "slot-"
 	sharedPrefix = "shared-"
+	poolPrefix   = "pool-"
 	batchPrefix  = "batch-"
 	externalName = "external"
 
@@ -42,6 +43,7 @@ const (
 // cgroupTree is a host's cgroups, beneath the agent's own:
 //
 //	gang-HOST-HASH-reserved/slot-N
+//	gang-HOST-HASH-reserved/pool-N/slot-N
 //	gang-HOST-HASH-reserved/shared-N
 //	gang-HOST-HASH-commodity/batch-N-ID
 //	gang-HOST-HASH-commodity/external

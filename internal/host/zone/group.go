@@ -28,7 +28,9 @@ type processGroup struct {
 	oomKills int64         // likewise
 	// hasReachedLimit is set if the kills may be due to the group's own memory limit.
 	hasReachedLimit bool
-	oomEvents       *oomEvents // nil unless the group is a slot in cgroup v1
+	// limited has the memory limit of a slot. It is cgroup, or its parent.
+	limited   cgroup
+	oomEvents *oomEvents // nil unless the group is a slot in cgroup v1
 }
 
 // rootProcess includes the start time, because a PID can be reused.
@@ -99,9 +101,9 @@ func (g *processGroup) getCPUTime() time.Duration {
 
 func (g *processGroup) countOOMKills() int64 {
 	count := g.cgroup.countOOMKills()
-	hasReachedLimit := count > 0 && g.cgroup.hasReachedMemoryLimit()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	hasReachedLimit := count > 0 && (g.cgroup.hasReachedMemoryLimit() || g.limited.hasReachedMemoryLimit())
 	if hasReachedLimit && g.oomEvents != nil {
 		hasReachedLimit = g.oomEvents.hasOwnEvent()
 	}

@@ -84,3 +84,26 @@ func TestKillAboveASlotThatPageCacheHasFilledIsNotItsOwn(t *testing.T) {
 		t.Errorf("exit error is %v and WasKilledBelowLimit is %t, expected a kill at the zone's limit", err, slot.WasKilledBelowLimit())
 	}
 }
+
+func TestSlotsOfAPoolShareOneMemoryLimit(t *testing.T) {
+	requireController(t, "memory.limit_in_bytes", "memory.max")
+	z := mustOpen(t, newConfig(t), findHierarchies())
+	pool, err := z.NewMemoryPool(64 << 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	slot, err := pool.Reserve(1, 16<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := startScript(t, "exec dd if=/dev/zero of=/dev/null bs=32M count=1", slot.Attach).Wait(); err != nil {
+		t.Errorf("a process above the slot's reservation and below the pool's limit failed: %v", err)
+	}
+	err = startScript(t, "exec dd if=/dev/zero of=/dev/null bs=80M count=1", slot.Attach).Wait()
+	if slot.Release(); err == nil || !slot.WasOOMKilled() || slot.WasKilledBelowLimit() {
+		t.Errorf("exit error is %v and WasKilledBelowLimit is %t, expected a kill at the pool's limit", err, slot.WasKilledBelowLimit())
+	}
+	if err := pool.Release(); err != nil {
+		t.Error(err)
+	}
+}

@@ -20,6 +20,8 @@ type Slot struct {
 	zones       *Zones
 	indexes     []int // into cpuLayout.reserved
 	memoryBytes uint64
+	// pool is nil if memoryBytes is also the slot's limit.
+	pool        *MemoryPool
 	group       processGroup
 	isLent      atomic.Bool
 	isNoisy     atomic.Bool
@@ -36,8 +38,12 @@ type Slot struct {
 
 // Reserve takes the quietest free CPUs and memoryBytes of memory, or returns ErrExhausted.
 func (z *Zones) Reserve(cpuCount int, memoryBytes uint64) (*Slot, error) {
+	return z.reserveSlot(cpuCount, memoryBytes, nil)
+}
+
+func (z *Zones) reserveSlot(cpuCount int, memoryBytes uint64, pool *MemoryPool) (*Slot, error) {
 	z.pinMu.RLock()
-	slot, err := z.allocateSlot(cpuCount, memoryBytes, z.monitor.getNoiseByCPU())
+	slot, err := z.allocateSlot(cpuCount, memoryBytes, pool, z.monitor.getNoiseByCPU())
 	if err != nil {
 		z.pinMu.RUnlock()
 		return nil, fmt.Errorf("reserve %d CPUs and %d bytes on host %s: %w", cpuCount, memoryBytes, z.config.Name, err)
@@ -52,7 +58,7 @@ func (z *Zones) Reserve(cpuCount int, memoryBytes uint64) (*Slot, error) {
 	return slot, nil
 }
 
-func (z *Zones) allocateSlot(cpuCount int, memoryBytes uint64, noiseByCPU map[int]float64) (*Slot, error) {
+func (z *Zones) allocateSlot(cpuCount int, memoryBytes uint64, pool *MemoryPool, noiseByCPU map[int]float64) (*Slot, error) {
 	if cpuCount < 1 || memoryBytes == 0 {
 		return nil, errors.New("both must be positive")
 	}
@@ -68,7 +74,7 @@ func (z *Zones) allocateSlot(cpuCount int, memoryBytes uint64, noiseByCPU map[in
 		return nil, fmt.Errorf("%d CPUs and %d bytes are free: %w", len(free), freeBytes, ErrExhausted)
 	}
 	layout := z.layout.Load()
-	slot := &Slot{zones: z, memoryBytes: memoryBytes}
+	slot := &Slot{zones: z, memoryBytes: memoryBytes, pool: pool}
 	state := coreState{layout: *layout, topology: z.topology, noiseByCPU: noiseByCPU, taken: z.listTakenCPUsLocked(layout)}
 	slot.indexes = state.selectIndexes(free, cpuCount)
 	for _, index := range slot.indexes {
@@ -76,7 +82,7 @@ func (z *Zones) allocateSlot(cpuCount int, memoryBytes uint64, noiseByCPU map[in
 	}
 	z.usedBytes += memoryBytes
 	z.groupCount++
-	slot.group.cgroup = z.cgroups.reserved.getChild(slotPrefix + strconv.Itoa(z.groupCount))
+	slot.group.cgroup = z.getSlotParent(pool).getChild(slotPrefix + strconv.Itoa(z.groupCount))
 	z.slots[slot] = struct{}{}
 	return slot, nil
 }
@@ -132,12 +138,18 @@ func (s *Slot) createCgroup() error {
 	}
 	// ListIsolation reports a limit that this host cannot apply.
 	_ = group.setCPUs(s.GetCPUs())
-	_ = group.limitMemory(s.memoryBytes)
+	limited := group
+	if s.pool == nil {
+		_ = group.limitMemory(s.memoryBytes)
+	} else {
+		limited = s.pool.cgroup
+		group.disableSwap()
+	}
 	_ = group.protectMemory(s.memoryBytes)
 	_ = group.limitTasks(maxTasksPerGroup)
 	s.group.mu.Lock()
 	defer s.group.mu.Unlock()
-	s.group.oomEvents = watchOOMEvents(group)
+	s.group.oomEvents, s.group.limited = watchOOMEvents(limited), limited
 	return nil
 }
 

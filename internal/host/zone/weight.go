@@ -49,15 +49,23 @@ func (z *Zones) updateWeights(now time.Time, hasCompetition func(cpus []int) boo
 		return
 	}
 	var total int
+	poolWeights := map[*MemoryPool]int{}
 	for _, slot := range z.listSlots() {
 		weight := len(slot.indexes)
 		if slot.weightControl.update(now, hasCompetition(slot.GetCPUs())) {
 			weight *= raisedWeightFactor
 		}
+		poolWeights[slot.pool] += weight
 		if total += weight; weight != slot.weight {
 			if slot.group.cgroup.setCPUWeight(weight) == nil { // It fails while the slot starts or ends.
 				slot.weight = weight
 			}
+		}
+	}
+	for pool, weight := range poolWeights {
+		// Only in cgroup v2 does a pool have a weight.
+		if pool != nil && weight != pool.weight && pool.cgroup.setCPUWeight(weight) == nil {
+			pool.weight = weight
 		}
 	}
 	if total != z.reservedWeight {

@@ -318,7 +318,7 @@ func TestOwnWorkIsNotNoiseAndNewSlotsAvoidNoise(t *testing.T) {
 	config := newConfig(t)
 	config.CPUs, config.ReservedCPUCount = []int{0, 1, 2, 3}, 3
 	z := mustOpen(t, config, nil)
-	busy, _ := z.allocateSlot(1, 1, nil)
+	busy, _ := z.allocateSlot(1, 1, nil, nil)
 	monitor := loadMonitor{zones: z}
 	for second := range time.Duration(10) {
 		// CPU 0 runs the slot, CPU 1 runs a neighbor, and CPU 2 is idle.
@@ -330,7 +330,7 @@ func TestOwnWorkIsNotNoiseAndNewSlotsAvoidNoise(t *testing.T) {
 	if noise := monitor.noiseByCPU; noise[0] != 0 || noise[1] < 0.99 || noise[2] != 0 {
 		t.Errorf("noise by CPU is %v, expected it on CPU 1 only", noise)
 	}
-	if slot, err := z.allocateSlot(1, 1, monitor.noiseByCPU); err != nil || slot.GetCPUs()[0] != 2 {
+	if slot, err := z.allocateSlot(1, 1, nil, monitor.noiseByCPU); err != nil || slot.GetCPUs()[0] != 2 {
 		t.Errorf("the new slot is %v with error %v, expected CPU 2", slot, err)
 	}
 }

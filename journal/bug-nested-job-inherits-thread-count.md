@@ -1,0 +1,20 @@
+# A submitted job inherited its submitter's default number of threads
+
+Found by an independent test of Slurm's commands and workflows (model-labelled). A driver with one CPU submitted a model with `-c 3`, which ran with one thread. The tasks of `srun -c` inherited the script's default too.
+
+Cause: Slurm sets no `OMP_NUM_THREADS`, so there it is always the user's choice, and is inherited. Here a script has a default, which `sbatch` and the launchers could not tell from that.
+
+Fix: a second variable records the default. `sbatch` and the launchers drop a value that equals it, unless the arguments or the script of one of their ancestors assign the variable.
+
+| Option | Verdict |
+|---|---|
+| Set no default, as Slurm | A slot on shared CPUs would start a thread for each CPU of the host, and scripts read the documented value |
+| Spell the default differently, as `01` | Exact, but scripts print and compare the value |
+| Drop every value that equals the default | Loses `export OMP_NUM_THREADS=1` in a driver with one CPU |
+| **The same, and search the calling scripts** | Wrong only if a sourced file or a module assigns exactly the default's value, and the new job or step has another `-c`. It then gets that many threads |
+
+`ASAN_OPTIONS` no longer grows with each generation of jobs.
+
+Tests: `TestOnlyADefaultThreadCountIsRemoved`, `TestAssignmentsOfTheThreadCountAreRecognized`, `test/regression/workflows/nested-job-inherits-thread-count`, `test/regression/workflows/explicit-thread-count-is-inherited`.
+
+Cost: a launcher or `sbatch` with another `-c` than its job's reads its ancestors' scripts.
