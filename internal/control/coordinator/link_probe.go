@@ -17,11 +17,14 @@ const (
 	linkProbeDuration = 500 * time.Millisecond
 	// A slow result may be that of one link or one busy host, so it is repeated with other hosts, at intervals that double.
 	linkProbeInterval, maxLinkProbeInterval = 5 * time.Second, time.Hour
+	// The interval stays the same for up to maxPromptProbeCount probes, until one has had a result.
+	maxPromptProbeCount = 24
 )
 
 type linkProbes struct {
-	count    int
-	nextTime time.Time
+	count, doublingCount int
+	hasResult            bool
+	nextTime             time.Time
 }
 
 // probeLink measures a link if the mitigator lacks its rate. A failure only leaves that unknown.
@@ -35,7 +38,10 @@ func (c *Coordinator) probeLink() {
 		return
 	}
 	source, reader := hosts[2*p.count%len(hosts)], hosts[(2*p.count+1)%len(hosts)]
-	p.count, p.nextTime = p.count+1, c.now.Add(retry.ComputeBackoff(linkProbeInterval, p.count, maxLinkProbeInterval))
+	p.count, p.nextTime = p.count+1, c.now.Add(retry.ComputeBackoff(linkProbeInterval, p.doublingCount, maxLinkProbeInterval))
+	if p.hasResult || p.count >= maxPromptProbeCount {
+		p.doublingCount++
+	}
 	sendProbe := func(host string, step *workerpb.Probe, handleResult func(*workerpb.Result)) {
 		c.broadcast([]string{host}, 0, &workerpb.Command{Step: &workerpb.Command_Probe{Probe: step}}, func(answers results, failure *workerpb.Failure) {
 			if failure == nil {
@@ -49,7 +55,8 @@ func (c *Coordinator) probeLink() {
 			MaxBytes: linkProbeBytes, MaxDuration: durationpb.New(linkProbeDuration),
 		}
 		sendProbe(reader, step, func(measured *workerpb.Result) {
-			if !c.mitigator.HasEpisode(source) && !c.mitigator.HasEpisode(reader) {
+			if measured.BytesPerSecond > 0 && !c.mitigator.HasEpisode(source) && !c.mitigator.HasEpisode(reader) {
+				p.hasResult = true
 				c.mitigator.RecordLinkRate(measured.BytesPerSecond)
 			}
 		})

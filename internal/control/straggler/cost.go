@@ -3,6 +3,8 @@ package straggler
 import (
 	"cmp"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
 // Estimates that hold until the job has measured its own.
@@ -18,10 +20,8 @@ const (
 	// precopySlowdown is how many times as long a byte takes in a pre-copy as in a blackout. A pre-copy is paced,
 	// passes two stores and lacks the CPUs of the ranks. journal/direct-moves.md has the measurements.
 	precopySlowdown = 3
-	// From minProbedHostBytes of memory on a host, a move's cost depends enough on the links to measure them. A probe
-	// above slowLinkBytesPerSecond may have been limited by the agent's CPUs, and only confirms defaultBytesPerSecond.
-	minProbedHostBytes     = 1 << 30
-	slowLinkBytesPerSecond = defaultBytesPerSecond / 2
+	// From minProbedHostBytes of memory on a host, a move's cost depends enough on the links to measure them.
+	minProbedHostBytes = 1 << 30
 )
 
 // costModel estimates the job time that a move loses. For a migration, that only decides whether a
@@ -67,7 +67,7 @@ func (c *costModel) recordPresave(presavedBytes uint64) {
 }
 
 func (c *costModel) recordLinkProbe(bytesPerSecond float64) {
-	if bytesPerSecond >= slowLinkBytesPerSecond {
+	if bytesPerSecond >= workerpb.FastLinkBytesPerSecond {
 		bytesPerSecond = max(bytesPerSecond, defaultBytesPerSecond)
 	}
 	c.linkBytesPerSecond = max(c.linkBytesPerSecond, bytesPerSecond)

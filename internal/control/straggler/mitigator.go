@@ -21,6 +21,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/straggler/detection"
 	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
 // Config describes one job.
@@ -114,7 +115,7 @@ func (m *Mitigator) RecordPresave(presavedBytes uint64) { m.costs.recordPresave(
 // NeedsLinkRate reports whether a probe of a link between two of the job's hosts could change a decision.
 func (m *Mitigator) NeedsLinkRate() bool {
 	vmsPerHost := float64(m.config.RankCount) / float64(m.config.RanksPerVM*max(m.detector.CountHosts(), 1))
-	return m.config.Enabled && m.costs.linkBytesPerSecond < slowLinkBytesPerSecond && vmsPerHost*m.costs.residentBytes >= minProbedHostBytes
+	return m.config.Enabled && m.costs.linkBytesPerSecond < workerpb.FastLinkBytesPerSecond && vmsPerHost*m.costs.residentBytes >= minProbedHostBytes
 }
 
 // HasEpisode reports whether noise on host slows the job.
@@ -122,7 +123,7 @@ func (m *Mitigator) HasEpisode(host string) bool {
 	return m.hosts[host] != nil && m.hosts[host].episode != nil
 }
 
-// RecordLinkRate takes the result of such a probe, or 0.
+// RecordLinkRate takes the result of such a probe.
 func (m *Mitigator) RecordLinkRate(bytesPerSecond float64) { m.costs.recordLinkProbe(bytesPerSecond) }
 
 // Decide returns the remedies to apply now, and the events since the previous call, which have no job.

@@ -66,7 +66,7 @@ func countAllowedCPUs() int {
 }
 
 // probeLink executes a Probe that belongs to no operation. Without a source, this host serves as one for step.MaxDuration.
-// The rate is 0 if this agent's CPUs may have limited it, as they do while ranks fill their memory or are saved.
+// A low rate becomes 0 if this agent's CPUs may have limited it, as they do while ranks fill their memory or are saved.
 func (j *job) probeLink(step *workerpb.Probe, result *workerpb.Result) (err error) {
 	current := newOperation(j.ctx, 0)
 	current.ctx = current.lifetime
@@ -74,7 +74,9 @@ func (j *job) probeLink(step *workerpb.Probe, result *workerpb.Result) (err erro
 		defer current.release()
 		startTime, startCPUTime := time.Now(), getProcessCPUTime()
 		err := j.probeSource(current, step, result)
-		if cpus := (getProcessCPUTime() - startCPUTime).Seconds() / time.Since(startTime).Seconds(); cpus > maxProbeCPUShare*float64(countAllowedCPUs()) {
+		cpuShare := (getProcessCPUTime() - startCPUTime).Seconds() / time.Since(startTime).Seconds() / float64(countAllowedCPUs())
+		j.logger.Debug("link probe", "source", step.SourceAddress, "bytes_per_second", result.BytesPerSecond, "cpu_share", cpuShare, "error", err)
+		if cpuShare > maxProbeCPUShare && result.BytesPerSecond < workerpb.FastLinkBytesPerSecond {
 			result.BytesPerSecond = 0
 		}
 		return err
