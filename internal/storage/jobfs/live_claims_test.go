@@ -95,11 +95,11 @@ func TestOnlyOneJobWinsAMkdirOrARename(t *testing.T) {
 	north.mount.RunScript(t, strings.ReplaceAll(script, "$0", "1"))
 	ExpectEqual(t, "the second job's output", south.mount.RunScript(t, strings.ReplaceAll(script, "$0", "1 2")), "mkdir-2 mv-2 claims: 1 2 queue:")
 	// The loser's output may precede the winner's.
-	m.publish(south, false, false)
+	m.publish(south, false)
 	south.restart()
 	south.mount.RunScript(t, "test -d claims/1")
-	m.publish(north, true, false)
-	m.publish(south, true, false)
+	m.publish(north, true)
+	m.publish(south, true)
 	ExpectEqual(t, "the warnings", strings.Join(m.warnings, "; "), "")
 	ExpectEqual(t, "the directory", runInDirectory(t, m.base, "echo */*"), "claims/1 claims/2 taken/1 taken/2")
 }
@@ -112,7 +112,7 @@ func TestLockDirectoryIsFreeOnceWhatItGuardedIsPublished(t *testing.T) {
 		holder.waitForCaches()
 		holder.mount.RunScript(t, update)
 		waiter.mount.RunScript(t, "! mkdir lock && ! mkdir lock")
-		m.publish(holder, false, false)
+		m.publish(holder, false)
 	}
 	ExpectEqual(t, "the directory", runInDirectory(t, m.base, "ls; cat count"), "count 4")
 }
@@ -123,7 +123,7 @@ func TestMkdirAfterATestSucceedsAndIsAConflictOnlyIfTheDirectoryStaysEmpty(t *te
 		j.mount.RunScript(t, "for name in results claim; do test -d $name || mkdir $name; done; touch results/"+j.name)
 	}
 	for _, j := range m.jobs {
-		m.publish(j, true, false)
+		m.publish(j, true)
 	}
 	if len(m.warnings) != 1 || !dirformat.IsConflict(m.warnings[0]) || !strings.Contains(m.warnings[0], `/claim"`) {
 		t.Errorf("the warnings are %q, expected a conflict for claim", m.warnings)
@@ -141,7 +141,7 @@ func TestMkdirProceedsWithoutTheArbiterAndIsCheckedLater(t *testing.T) {
 	waitUntil(t, "all calls are answered", func() bool {
 		return !inspectServer(south.TestJob, (*Server).isArbiterUnreachable) && south.claims.getDenialCount() > 0
 	})
-	m.publish(south, true, false)
+	m.publish(south, true)
 	if len(m.warnings) != 1 || !strings.Contains(m.warnings[0], `/claim"`) {
 		t.Errorf("the warnings are %q, expected a conflict for claim", m.warnings)
 	}
@@ -161,12 +161,12 @@ func TestLockWaitsForThePreviousHoldersPublicationAndMovesTheDescriptor(t *testi
 		denialCount, results := waiter.claims.getDenialCount(), make(chan error)
 		go func() { results <- unix.Flock(descriptors[1-round%2], unix.LOCK_EX) }()
 		waitUntil(t, "the waiter is denied", func() bool { return waiter.claims.getDenialCount() > denialCount })
-		m.publish(holder, false, false)
+		m.publish(holder, false)
 		Check(<-results)
 	}
 	Check(errors.Join(unix.Close(descriptors[0]), unix.Close(descriptors[1])))
 	for _, j := range m.jobs {
-		m.publish(j, true, false)
+		m.publish(j, true)
 	}
 	ExpectEqual(t, "the warnings and the directory", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "ls; cat count"), "count 4")
 }
@@ -190,8 +190,34 @@ func TestSQLiteTransactionThatHasReadAnOlderVersionBeginsAgain(t *testing.T) {
 	}
 	Check(setLock(unix.F_RDLCK, sqlitePendingByte, 1))
 	m.jobs[1].mount.WriteText("db", "new")
-	m.publish(m.jobs[1], false, false)
+	m.publish(m.jobs[1], false)
 	ExpectEqual(t, "the lock for writing", setLock(unix.F_WRLCK, sqliteReservedByte, 1), error(unix.EAGAIN))
 	Check(errors.Join(setLock(unix.F_UNLCK, 0, math.MaxInt64), setLock(unix.F_RDLCK, sqlitePendingByte, 1), setLock(unix.F_WRLCK, sqliteReservedByte, 1)))
 	ExpectEqual(t, "the contents", string(Must(readDescriptor(descriptor))), "new")
+}
+
+func TestEqualCopiesAreNoConflictUnlikeEqualLockFiles(t *testing.T) {
+	m := startSharedModel(t, 0, "echo 7 >namelist")
+	for _, j := range m.jobs {
+		j.mount.RunScript(t, "cp namelist copy; set -C; echo 7 >pid")
+	}
+	for _, j := range m.jobs {
+		m.publish(j, true)
+	}
+	ExpectEqual(t, "the directory", runInDirectory(t, m.base, "ls"), "copy namelist pid pid.replaced")
+}
+
+func TestReplacingADatabaseThatTheHostIsUsingIsAConflict(t *testing.T) {
+	m := startSharedModel(t, 0, "echo old | tee held.db locked")
+	for name, start := range map[string]int64{"held.db": dirformat.SQLiteSharedStart, "locked": 0} {
+		descriptor := Must(unix.Open(m.base+"/"+name, unix.O_RDONLY|unix.O_CLOEXEC, 0))
+		defer unix.Close(descriptor)
+		Check(unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: start}))
+	}
+	m.jobs[0].mount.RunScript(t, "sed -i s/old/new/ held.db locked")
+	m.publish(m.jobs[0], true)
+	ExpectEqual(t, "the directory", runInDirectory(t, m.base, "grep '' *"), "held.db:new held.db.replaced:old locked:new")
+	if len(m.warnings) != 1 || !dirformat.IsConflict(m.warnings[0]) || !strings.Contains(m.warnings[0], "SQLite") {
+		t.Errorf("the warnings are %q, expected a conflict for the database", m.warnings)
+	}
 }

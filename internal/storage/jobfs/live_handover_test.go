@@ -72,7 +72,7 @@ func TestJobRemovesItsDirectoryAtAPathThatAnotherJobHadRemoved(t *testing.T) {
 	for index, script := range []string{"rmdir run", "mkdir run", "touch run/product", "rm -r run"} {
 		j := m.jobs[index%2]
 		j.mount.RunScript(t, script)
-		m.publish(j, false, false)
+		m.publish(j, false)
 	}
 	m.expectFiles(t.TempDir())
 }

@@ -19,9 +19,8 @@ import (
 // the job has changed under the lock is published. A call that waits for it can be interrupted, like any wait for a lock.
 
 const (
-	// SQLite begins each transaction with a shared lock on its pending byte, and locks the reserved byte before it writes.
-	sqlitePendingByte  = 1 << 30
-	sqliteReservedByte = sqlitePendingByte + 1
+	sqlitePendingByte  = dirformat.SQLitePendingByte
+	sqliteReservedByte = dirformat.SQLiteReservedByte
 	// minClaimDuration spares a job that takes a lock repeatedly most calls to the arbiter.
 	minClaimDuration = 200 * time.Millisecond
 	// A call that does not wait for a lock still waits that long for another job to release it, because a claim outlasts its lock.

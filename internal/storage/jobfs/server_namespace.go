@@ -144,7 +144,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 
 // recordLiveCreation follows the creation and opening of node, and notes whether it may be a lock or a shared log.
 func recordLiveCreation(parent, node *Inode, create *jobfspb.Create) {
-	if parent.Base != nil && !create.AllowExisting {
+	if parent.Base != nil && !create.AllowExisting && !create.IsCopy {
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
 	}
 	if parent.Base != nil && create.IsForAppends && parent.Children.Whiteouts[string(create.Name)] == nil {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -120,12 +121,9 @@ func (m *sharedModel) pickOperation(names ...string) string {
 
 func (m *sharedModel) pick(values ...string) string { return values[m.random.IntN(len(values))] }
 
-// publish takes a checkpoint of j and writes it. With isKilled, a first writer stops at a random step.
-func (m *sharedModel) publish(j *sharedJob, isFinal, isKilled bool) {
+// publish takes a checkpoint of j and writes it.
+func (m *sharedModel) publish(j *sharedJob, isFinal bool) {
 	j.Checkpoint(j.mount)
-	if isKilled {
-		j.startPausedTransfer(m.random.Int64N(60), Additions{Publication: &Publication{Paths: j.publishedPaths, Sequence: j.sequence, IsFinal: isFinal}}).finish(m.T, true)
-	}
 	publication := &Publication{Paths: j.publishedPaths, Sequence: j.sequence, IsFinal: isFinal}
 	written := j.startPausedTransfer(math.MaxInt64, Additions{Publication: publication})
 	Check(written.err)
@@ -149,46 +147,68 @@ func runInDirectory(t *testing.T, directory, script string) string {
 // TestRandomSharedDirectoryMatchesAPlainDirectory lets two jobs and a user take turns. A job's turn ends with a publication, so
 // each result and the tree must equal those of a plain directory, with no warning.
 func TestRandomSharedDirectoryMatchesAPlainDirectory(t *testing.T) {
-	const view = `find . -mindepth 1 -name '.gang-*' -prune -o -printf '%p %y %m %l\n' | sort; grep -r --exclude='.gang-*' '' . | sort -s -t: -k1,1`
 	for seed := range *sharedSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m, plain := startSharedModel(t, seed, sharedModelInput), t.TempDir()
-			outside, plainOutside := t.TempDir(), t.TempDir()
-			RunOnHost(plain, sharedModelInput)
-			for step := range 30 {
-				actor, directory, scripts := "user", m.base, maps.Clone(sharedScripts)
-				var j *sharedJob
-				if index := m.random.IntN(3); index < len(m.jobs) {
-					j = m.jobs[index]
-					actor, directory = j.name, j.mount.Config.Path
-					j.waitForCaches()
-				} else {
-					maps.Copy(scripts, userScripts)
-				}
-				commands := m.generateCommands(scripts, 100+3*step)
-				if j != nil && m.random.IntN(2) == 0 {
-					commands = slices.Insert(commands, m.random.IntN(len(commands)+1), "view")
-				}
-				t.Logf("%s: %s", actor, strings.Join(commands, " | "))
-				script := "view() { " + view + "; }\n"
-				for index, command := range commands {
-					script += fmt.Sprintf("{ %s; } 2>/dev/null || echo failed-%d\n", command, index)
-				}
-				if difference := cmp.Diff(runInDirectory(t, plain, "OUT="+plainOutside+"\n"+script), runInDirectory(t, directory, "OUT="+outside+"\n"+script)); difference != "" {
-					t.Fatalf("the output (-expected +actual):\n%s", difference)
-				}
-				if j != nil {
-					event := m.pickOperation("publish", "publish", "publish", "publish", "kill-writer", "restart", "resume", "resume-unseen")
-					t.Log(event)
-					m.endTurn(j, event)
-				}
-				m.expectFiles(plain)
-			}
-			for _, j := range m.jobs {
-				m.publish(j, true, false)
-				m.expectFiles(plain)
-			}
+			m := startSharedModel(t, seed, sharedModelInput)
+			m.runTurns(m.generateTurns())
 		})
+	}
+}
+
+// generateTurns returns 30 turns for runTurns.
+func (m *sharedModel) generateTurns() (turns []string) {
+	for step := range 30 {
+		index, scripts := m.random.IntN(3), maps.Clone(sharedScripts)
+		if index == len(m.jobs) {
+			maps.Copy(scripts, userScripts)
+			turns = append(turns, "user: "+strings.Join(m.generateCommands(scripts, 100+3*step), " ;; "))
+			continue
+		}
+		commands := m.generateCommands(scripts, 100+3*step)
+		if m.random.IntN(2) == 0 {
+			commands = slices.Insert(commands, m.random.IntN(len(commands)+1), "view")
+		}
+		event := m.pickOperation("publish", "publish", "publish", "publish", "kill-writer", "restart", "resume", "resume-unseen")
+		switch event {
+		case "kill-writer":
+			event += fmt.Sprint(" ", m.random.Int64N(60))
+		case "resume", "resume-unseen":
+			event += " " + m.pick("stopped", "b")
+		}
+		turns = append(turns, m.jobs[index].name+": "+strings.Join(commands, " ;; ")+" => "+event)
+	}
+	return turns
+}
+
+// runTurns takes lines of the form "ACTOR: COMMAND ;; COMMAND => EVENT". A job's event is "publish" by default.
+func (m *sharedModel) runTurns(turns []string) {
+	const view = `find . -mindepth 1 -name '.gang-*' -prune -o -printf '%p %y %m %l\n' | sort; grep -r --exclude='.gang-*' '' . | sort -s -t: -k1,1`
+	plain, outside, plainOutside := m.TempDir(), m.TempDir(), m.TempDir()
+	RunOnHost(plain, sharedModelInput)
+	for _, turn := range turns {
+		m.Log(turn)
+		actor, rest, _ := strings.Cut(turn, ": ")
+		commands, event, _ := strings.Cut(rest, " => ")
+		directory, index := m.base, slices.IndexFunc(m.jobs, func(j *sharedJob) bool { return j.name == actor })
+		if index >= 0 {
+			directory = m.jobs[index].mount.Config.Path
+			m.jobs[index].waitForCaches()
+		}
+		script := "view() { " + view + "; }\n"
+		for index, command := range strings.Split(commands, " ;; ") {
+			script += fmt.Sprintf("{ %s; } 2>/dev/null || echo failed-%d\n", command, index)
+		}
+		if difference := cmp.Diff(runInDirectory(m.T, plain, "OUT="+plainOutside+"\n"+script), runInDirectory(m.T, directory, "OUT="+outside+"\n"+script)); difference != "" {
+			m.Fatalf("the output (-expected +actual):\n%s", difference)
+		}
+		if index >= 0 {
+			m.endTurn(m.jobs[index], event)
+		}
+		m.expectFiles(plain)
+	}
+	for _, j := range m.jobs {
+		m.publish(j, true)
+		m.expectFiles(plain)
 	}
 }
 
@@ -203,22 +223,28 @@ func (m *sharedModel) generateCommands(scripts map[string]string, firstNumber in
 }
 
 func (m *sharedModel) endTurn(j *sharedJob, event string) {
-	if event == "resume" {
+	event, argument, _ := strings.Cut(event, " ")
+	switch event {
+	case "resume":
 		j.mount.RunScript(m.T, "test -e b || true")
+	case "kill-writer":
+		// A first writer stops at that step.
+		j.Checkpoint(j.mount)
+		j.startPausedTransfer(Must(strconv.ParseInt(argument, 10, 64)), Additions{Publication: &Publication{Paths: j.publishedPaths, Sequence: j.sequence}}).finish(m.T, true)
 	}
-	m.publish(j, false, event == "kill-writer")
+	m.publish(j, false)
 	switch event {
 	case "restart":
 		j.restart()
 	case "resume", "resume-unseen":
 		// The job writes a file as it stops.
 		resume := j.saveResumePoint()
-		j.mount.RunScript(m.T, "echo undone >"+m.pick("stopped", "b"))
-		m.publish(j, true, false)
+		j.mount.RunScript(m.T, "echo undone >"+argument)
+		m.publish(j, true)
 		j.earlierPublication, j.sequence = EarlierPublication{Sequence: math.MaxUint64}, 0
 		resume()
 		j.mount = j.Mount(0, 0)
-		m.publish(j, false, false)
+		m.publish(j, false)
 		j.LaterOutput, j.earlierPublication = nil, EarlierPublication{}
 	}
 }
@@ -274,7 +300,7 @@ func TestRandomRacesLoseNoRecord(t *testing.T) {
 			}
 			for _, j := range m.jobs {
 				closeDescriptors(writers[j])
-				m.publish(j, true, false)
+				m.publish(j, true)
 			}
 			var contents string
 			for name, description := range describeUserFiles(m.base) {
@@ -302,7 +328,7 @@ func (m *sharedModel) runRaceStep(j *sharedJob, w *recordWriter, operation, name
 	isBlocked := w.lock != 0 || operation == "update" && w.descriptor != 0
 	switch userScript := "F=" + name + " R=" + strings.TrimSpace(record) + "; "; {
 	case operation == "publish":
-		m.publish(j, false, false)
+		m.publish(j, false)
 	case operation == "list":
 		j.mount.RunScript(m.T, "ls -lR")
 	case operation == "user-append":

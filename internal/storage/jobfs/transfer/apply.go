@@ -203,6 +203,8 @@ type applier struct {
 	installedKeys []uint64
 	// attributeKeys become part of outputRecord.appliedChanges once the transfer is complete.
 	attributeKeys []uint64
+	// heldDatabase is the newest local path for which isDatabaseInUse held.
+	heldDatabase string
 	// keepsInputs is set if the record could not be saved.
 	keepsInputs bool
 	// unsyncedPaths has the local paths whose entries or attributes changed since the last syncChanges.

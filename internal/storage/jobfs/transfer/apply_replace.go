@@ -48,7 +48,10 @@ func (a *applier) installEntry(entry *jobfspb.Entry, temporaryPath, localPath st
 		if err := errors.Join(ignoreAbsence(err), a.stream.ctx.Err()); err != nil {
 			return originUnknown, err
 		}
-		kind, needsBackup := a.selectOrigin(entry, localPath, existing), existing != nil && !a.isOwnVersion(entry, localPath, existing)
+		if a.isDatabaseInUse(entry, localPath, existing) {
+			a.heldDatabase = localPath
+		}
+		kind, needsBackup := a.selectOrigin(entry, localPath, existing), existing != nil && (a.heldDatabase == localPath || !a.isOwnVersion(entry, localPath, existing))
 		// Two jobs that both created a lock file have a conflict, although the files are equal.
 		isLostLock := needsBackup && entry.IsExclusive && a.isInLiveBase(localPath) && !a.isInOutputOnlyDirectory(localPath)
 		if needsBackup && !isLostLock && a.hasSameContents(entry, temporaryPath, localPath, existing) {
@@ -167,6 +170,8 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 		switch a.recordBackup(localPath, backupPath); {
 		case a.isInOutputOnlyDirectory(localPath):
 			a.appendWarning(fmt.Sprintf("the job replaced %q in an output-only directory; the existing version is now %q", localPath, backupPath))
+		case a.heldDatabase == localPath:
+			a.addConflict(fmt.Sprintf("another program has the SQLite database %q open, and does not see the job's changes until it reconnects; its version is now %q", localPath, backupPath), backupPath)
 		case a.isInLiveBase(localPath) && !a.isStagedLog(localPath):
 			a.addConflict(fmt.Sprintf("the job did not start from the existing version of %q, which changed while the job ran; that version is now %q", localPath, backupPath), backupPath)
 		case !a.options.KeepsOutputBefore.IsZero():
