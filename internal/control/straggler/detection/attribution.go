@@ -76,8 +76,8 @@ func (r *rankHistory) compareWithFasterHosts(rates usage, b baseline) (cause Cau
 	case b.work <= 0:
 	case r.recent[steal]-b.steal >= minStealRise:
 		return CauseCPU, limitToSteal(rates.getWork()/b.work, r.recent[steal]-b.steal)
-	case r.ageSeconds >= longTermSeconds && min(r.host.computeSlowness(b), r.measures.longTermWork/b.longTermWork) >= minHostSlowness:
-		return CauseSlowHost, min(r.host.computeSlowness(b), r.measures.longTermWork/b.longTermWork)
+	case r.ageSeconds >= longTermSeconds && min(r.host.slowness, r.measures.longTermWork/b.longTermWork) >= minHostSlowness:
+		return CauseSlowHost, min(r.host.slowness, r.measures.longTermWork/b.longTermWork)
 	case b.probeSeconds > 0 && r.measures.probeSeconds >= minPeerProbeRatio*b.probeSeconds && r.ageSeconds >= minPeerComparisonSeconds:
 		return CauseMemory, b.limitToProbe(rates.getWork()/b.work, r.measures.probeSeconds/b.probeSeconds)
 	}

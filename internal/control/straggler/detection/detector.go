@@ -37,8 +37,10 @@ type Detector struct {
 	// paceSource is that of new baselines, and stragglerTime when the job last had a straggler.
 	paceSource    paceSource
 	stragglerTime time.Time
-	// load is the result of computeLoad at the last evaluation with new spans.
-	load float64
+	// baseline and load, the result of computeLoad, are as of baselineTime.
+	baseline     baseline
+	load         float64
+	baselineTime time.Time
 }
 
 // NewDetector returns a Detector that ignores samples until SetPlacement is called.
@@ -189,10 +191,9 @@ func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 		}
 	}
 	if len(updated) > 0 && len(current) > 0 {
-		b := computeBaseline(current, d.sensitivity)
-		b.isTransferring, d.load = d.pace.isTransferring, computeLoad(current)
+		d.updateBaseline(now, current)
 		for _, rank := range updated {
-			rank.testSpan(d.spanSeconds, b)
+			rank.testSpan(d.spanSeconds, d.baseline)
 		}
 	}
 	quietBusyShare := computeQuietBusyShare(current)
@@ -211,6 +212,17 @@ func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 		d.spanSeconds = max(minSpanSeconds, min(spanSteps*d.ComputeStepSeconds(), limit))
 	}
 	return findings
+}
+
+// updateBaseline compares the ranks at most once in a span, although the reports of a large job's hosts end spans at every evaluation.
+func (d *Detector) updateBaseline(now time.Time, ranks []*rankHistory) {
+	if now.Sub(d.baselineTime).Seconds() >= minSpanShare*minSpanSeconds {
+		d.baseline, d.baselineTime, d.load = computeBaseline(ranks, d.sensitivity), now, computeLoad(ranks)
+		for _, host := range d.hosts {
+			host.updateSlowness(now, d.baseline)
+		}
+	}
+	d.baseline.isTransferring = d.pace.isTransferring
 }
 
 func (r *rankHistory) buildFinding(now time.Time, rank int, quietBusyShare float64, isTransferring bool) Finding {

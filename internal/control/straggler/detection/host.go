@@ -52,6 +52,9 @@ type hostHistory struct {
 	onset *loadOnset
 	// acceptSeconds is the remaining time for which any load becomes the usual one at once.
 	acceptSeconds float64
+	// slowness is how many times as long its speed probes take as the median host's, and fastTime when that was last below minHostSlowness.
+	slowness float64
+	fastTime time.Time
 }
 
 func (h *hostHistory) observe(signals *stragglerpb.HostSignals, isTransferring bool) {
@@ -216,19 +219,4 @@ func (d *Detector) hasMoreWork(host *hostHistory, lossShare float64) bool {
 		return otherCount > localCount
 	}
 	return localCount+otherCount > 0
-}
-
-// minHostSlowness is above the error of a host's speed probes.
-const minHostSlowness = 1.15
-
-// computeSlowness returns how many times as long the host's speed probes take as those of the job's median host.
-func (h *hostHistory) computeSlowness(b baseline) float64 {
-	slowness := 1.0
-	if speed := h.signals.GetComputeSpeed(); speed > 0 {
-		slowness = max(slowness, b.computeSpeed/speed)
-	}
-	if speed := h.signals.GetMemoryBytesPerSecond(); speed > 0 && b.memorySensitivity >= minSensitivity {
-		slowness = max(slowness, b.memoryBytesPerSecond/speed)
-	}
-	return slowness
 }
