@@ -3,6 +3,7 @@
 Usage: report.py LOG_DIRECTORY. The columns:
 
   half, 90%, all   seconds from the phase's start until that share of its hosts had finished
+  idle             seconds until 1% of its traffic had left. A presave first observes the ranks
   limit            seconds of a host's mean stored bytes on a normal link
   sent             bytes on all links over the stored bytes. Packet headers add 1%
   waiting, link    until the 90%: the share of the time before a host's start and after its end, and of its link's rate in use
@@ -91,6 +92,9 @@ class Report:
         first, last = (bisect.bisect(self.samples, time, hi=len(self.samples) - 1, key=lambda sample: sample["time"]) for time in (start, end))
         return max(0, self.samples[last]["hosts"][host][counter] - self.samples[max(first - 1, 0)]["hosts"][host][counter])
 
+    def count_sent_bytes(self, start: float, end: float) -> float:
+        return sum(self.compute_increase(host, SENT_BYTES, start, end) for host in self.link_rates)
+
     def find_next_event(self, phase: Phase, time: float, *types: str) -> Event:
         return next((event for event in self.events if event["job"] == phase.job and event["type"] in types and parse_time(event["time"]) >= time), {})
 
@@ -116,19 +120,21 @@ class Report:
         duration = max(most_end - start, 1e-3)
         stored_bytes = self.get_stored_bytes(phase) or math.nan
         host_bytes = stored_bytes / len(phase.spans)
-        sent_bytes = sum(self.compute_increase(host, SENT_BYTES, start, end) for host in self.link_rates)
+        sent_bytes = self.count_sent_bytes(start, end)
+        times = (sample["time"] for sample in self.samples if start <= sample["time"] <= end)
+        idle = next((time for time in times if 100 * self.count_sent_bytes(start, time) >= sent_bytes), end) - start
         waiting = statistics.mean(1 - max(0, min(span.end, most_end) - span.start) / duration for span in phase.spans)
         link = statistics.mean(self.compute_increase(span.host, SENT_BYTES, start, most_end) / self.link_rates[span.host] for span in phase.spans)
         cpu = statistics.mean(self.compute_increase(span.host, CPU_SECONDS, start, most_end) for span in phase.spans)
         step = statistics.mean([b - a for a, b in self.steps if start < a < end and b - a < end - start] or [math.nan]) / self.compute_quiet_step()
         last_host = max(phase.spans, key=lambda span: span.end).host
         return (f"{start - self.phases[0].start:5.0f} {phase.job[-4:]:4} {phase.name:7} {len(phase.spans):5} {sum(s.has_failed for s in phase.spans):6} "
-                f"{phase.get_end(0.5) - start:5.1f} {duration:5.1f} {end - start:5.1f} {host_bytes / max(self.link_rates.values()):5.1f} "
+                f"{phase.get_end(0.5) - start:5.1f} {duration:5.1f} {end - start:5.1f} {idle:4.1f} {host_bytes / max(self.link_rates.values()):5.1f} "
                 f"{sent_bytes / stored_bytes:4.2f} {waiting:7.0%} {link / duration:4.0%} {cpu / duration:4.2f} {step:4.2f} "
                 f"{last_host:9} {host_bytes / self.link_rates[last_host]:9.1f}").replace("nan", "  -")
 
     def print_tables(self) -> None:
-        print("start job  phase   hosts errors  half   90%   all limit sent waiting link  cpu step last host own limit")
+        print("start job  phase   hosts errors  half   90%   all idle limit sent waiting link  cpu step last host own limit")
         for phase in self.phases:
             if phase.get_end() - phase.start >= MIN_PHASE_SECONDS:
                 print(self.format_phase(phase))
