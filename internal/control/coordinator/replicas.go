@@ -87,6 +87,8 @@ type replicaTable struct {
 	hadOutage bool
 	// reviewTime is the earliest next comparison of the copies' progress.
 	reviewTime time.Time
+	// slowHosts are those that the leader knew before the step, and those found in it.
+	slowHosts []string
 	// targetRates has the cutSchedule.targetRate that each writer has been sent. hasTargetRate is set once this step has measured it.
 	targetRates   map[string]uint64
 	hasTargetRate bool
@@ -95,7 +97,7 @@ type replicaTable struct {
 func (c *Coordinator) newReplicaTable(plan *gangpb.CheckpointPlan, command *workerpb.Command) *replicaTable {
 	maps.Copy(c.job.Addresses, plan.Addresses)
 	table := &replicaTable{save: command.GetSave(), reported: map[string][]*replica{}, answers: map[string]*workerpb.Result{}}
-	table.targetRates = map[string]uint64{}
+	table.targetRates, table.slowHosts = map[string]uint64{}, slices.Clone(plan.SlowHosts)
 	for index, host := range append(slices.Clip(plan.RankReplicas), plan.DirectoryReplica) {
 		writer := c.job.Coordinator
 		if index < len(plan.RankReplicas) {

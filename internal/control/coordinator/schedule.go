@@ -52,8 +52,7 @@ type cutSchedule struct {
 	isRefusalReported bool
 	// targetRate is workerpb.Redirect.TargetBytesPerSecond from the newest step since the last commit that has measured it, or 0.
 	targetRate uint64
-	// slowHostTimes dates the finding that a host is the slow end of a copy. unreportedSlowHosts go into the next request for a plan.
-	slowHostTimes       map[string]time.Time
+	// unreportedSlowHosts go into the next gangpb.PlanCheckpointRequest.
 	unreportedSlowHosts []string
 	slowWriter          slowWriter
 }

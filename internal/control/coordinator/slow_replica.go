@@ -18,7 +18,7 @@ const (
 	targetRateDivisor = 1.5
 	// minTrialGain is the ratio of the new rate to the former that shows the former host to be slow.
 	minTrialGain = 1.5
-	// redirectionPeriod is the least time from a trial that gained nothing to the image's next. A slow host is remembered for as long.
+	// redirectionPeriod is the least time from a trial that gained nothing to the image's next.
 	redirectionPeriod = time.Hour
 	// minTransferStall without a transferred byte shows a disk that hangs, and not one that syncs.
 	minTransferStall = 30 * time.Second
@@ -56,12 +56,11 @@ type copyReview struct {
 	// isFast is set for both ends of a copy that is not slow. slowPeers has, for each end of a slow copy, the other ends.
 	isFast    map[string]bool
 	slowPeers map[string]map[string]bool
-	wasSlow   func(host string) bool
 }
 
 func (c *Coordinator) newCopyReview(current *step) *copyReview {
 	r := &copyReview{step: current, estimates: map[*replica]copyEstimate{}, isFast: map[string]bool{}, slowPeers: map[string]map[string]bool{}}
-	r.isSlow, r.wasSlow = map[*replica]bool{}, c.wasSlowHost
+	r.isSlow = map[*replica]bool{}
 	if r.writers, r.typicalRate = current.measureWriters(c.getRateWindow()); r.typicalRate == 0 {
 		return nil
 	}
@@ -135,7 +134,7 @@ func (r *copyReview) addSlowPeer(host, peer string) {
 
 // isSlowEnd reports whether the host's transfers with several others are or have been slow, and none is fast.
 func (r *copyReview) isSlowEnd(host string) bool {
-	return (len(r.slowPeers[host]) > 1 || r.wasSlow(host)) && !r.isFast[host]
+	return (len(r.slowPeers[host]) > 1 || slices.Contains(r.step.replicas.slowHosts, host)) && !r.isFast[host]
 }
 
 // listUnsuitableHosts returns the hosts that may be slow, and those whose disk a copy on trial may need again.
@@ -164,7 +163,7 @@ func (c *Coordinator) reviewSlowCopies(owner *operation) (replacements []replace
 	}
 	for _, host := range slices.Sorted(maps.Keys(r.slowPeers)) {
 		if r.isSlowEnd(host) {
-			c.recordSlowHost(host)
+			c.recordSlowHost(r.step.replicas, host)
 		}
 	}
 	for _, writer := range current.hosts {
@@ -231,7 +230,7 @@ func (c *Coordinator) endTrial(r *copyReview, entry *replica, estimate copyEstim
 	former := entry.trial
 	switch {
 	case estimate.bytesPerSecond > 0 && estimate.bytesPerSecond >= minTrialGain*former.bytesPerSecond:
-		c.recordSlowHost(former.host)
+		c.recordSlowHost(r.step.replicas, former.host)
 	case r.isFast[entry.writer] && len(entry.formerHosts) == 1 && !entry.hasSecondTrial:
 		// Both replica hosts may be slow.
 		entry.hasSecondTrial = true
@@ -241,7 +240,7 @@ func (c *Coordinator) endTrial(r *copyReview, entry *replica, estimate copyEstim
 		estimate.bytesPerSecond = min(estimate.bytesPerSecond, former.bytesPerSecond)
 		c.redirectionTimes[entry.index] = c.now
 		if !r.isFast[entry.writer] && estimate.bytesPerSecond > 0 {
-			c.recordSlowHost(entry.writer)
+			c.recordSlowHost(r.step.replicas, entry.writer)
 		}
 	}
 	if estimate.changeBytes = former.changeBytes; estimate.computeSeconds() > former.computeSeconds() {
@@ -251,17 +250,9 @@ func (c *Coordinator) endTrial(r *copyReview, entry *replica, estimate copyEstim
 	return nil
 }
 
-func (c *Coordinator) wasSlowHost(host string) bool {
-	return c.now.Sub(c.schedule.slowHostTimes[host]) < redirectionPeriod
-}
-
 // recordSlowHost names host in the next request to the leader, unless it is known.
-func (c *Coordinator) recordSlowHost(host string) {
-	s := &c.schedule
-	if s.slowHostTimes == nil {
-		s.slowHostTimes = map[string]time.Time{}
-	}
-	if !c.wasSlowHost(host) {
-		s.slowHostTimes[host], s.unreportedSlowHosts = c.now, append(s.unreportedSlowHosts, host)
+func (c *Coordinator) recordSlowHost(table *replicaTable, host string) {
+	if !slices.Contains(table.slowHosts, host) {
+		table.slowHosts, c.schedule.unreportedSlowHosts = append(table.slowHosts, host), append(c.schedule.unreportedSlowHosts, host)
 	}
 }

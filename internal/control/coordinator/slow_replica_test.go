@@ -107,6 +107,7 @@ func (s *linkScenario) advanceCopies(writer string) (copies []*workerpb.PendingC
 }
 
 func (s *linkScenario) planReplacements(request *gangpb.PlanCheckpointRequest, plan *gangpb.CheckpointPlan) {
+	plan.SlowHosts = s.listSlowHosts()
 	for position, image := range request.Replacements {
 		plan.Replacements[position] = image.FormerHost
 		for _, host := range s.spareHosts {
@@ -191,6 +192,14 @@ func (s *linkScenario) countLines(text string) int {
 	return strings.Count(strings.Join(s.lines, "\n"), text)
 }
 
+// listSlowHosts returns those that the leader has been told of.
+func (s *linkScenario) listSlowHosts() (hosts []string) {
+	for _, match := range regexp.MustCompile(`slow=\[(.*)]`).FindAllStringSubmatch(strings.Join(s.lines, "\n"), -1) {
+		hosts = append(hosts, strings.Fields(match[1])...)
+	}
+	return hosts
+}
+
 func TestSlowCopies(t *testing.T) {
 	incremental := map[string]float64{"a": 0.4, "b": 0.4, "c": 0.4, "d": 0.4, "e": 0.4}
 	for name, test := range map[string]struct {
@@ -225,6 +234,9 @@ func TestSlowCopies(t *testing.T) {
 		"a slow writer returns to the host that has its base": {
 			"hosts=(a,b,c)", func(s *linkScenario) { s.changeShares, s.sendFactors["c"] = incremental, 10 }, "A B C", "c", 2, 45,
 		},
+		"a writer that the leader knows to be slow gets no trial": {
+			"hosts=(a,b,c)", func(s *linkScenario) { s.lines, s.sendFactors["c"] = []string{"slow=[c]"}, 10 }, "A B C", "c", 0, 101,
+		},
 		"a host that is slow in both directions loses only the copy that it receives": {
 			"hosts=(a,b,c,d,e) ring", func(s *linkScenario) { s.setSlowHost("c", 5) }, "b x d e a", "c", 1, 51,
 		},
@@ -248,10 +260,6 @@ func TestSlowCopies(t *testing.T) {
 			s := newLinkScenario(t, test.arguments)
 			test.prepare(s)
 			seconds := s.runCut()
-			var slowHosts []string
-			for _, match := range regexp.MustCompile(`slow=\[(.*)]`).FindAllStringSubmatch(strings.Join(s.lines, "\n"), -1) {
-				slowHosts = append(slowHosts, match[1])
-			}
 			holders := slices.Clone(s.holders)
 			for index, holder := range holders {
 				if host, isFirst := strings.CutPrefix(holder, "replica-of-"); isFirst {
@@ -259,7 +267,7 @@ func TestSlowCopies(t *testing.T) {
 				}
 			}
 			const format = "holders [%s], slow hosts [%s] and %d redirections"
-			actual := fmt.Sprintf(format, strings.Join(holders, " "), strings.Join(slowHosts, " "), s.countLines("checkpoint 1 sends"))
+			actual := fmt.Sprintf(format, strings.Join(holders, " "), strings.Join(s.listSlowHosts(), " "), s.countLines("checkpoint 1 sends"))
 			if expected := fmt.Sprintf(format, test.expectedHolders, test.expectedSlowHosts, test.expectedRedirectionCount); actual != expected || seconds > test.maxSeconds {
 				t.Errorf("%s after %.1f s, expected %s within %.0f s:\n%s", actual, seconds, expected, test.maxSeconds, strings.Join(s.lines, "\n"))
 			}

@@ -438,6 +438,10 @@ func TestSlowHostGetsNoNewCopyOrRank(t *testing.T) {
 	if plan := requestPlan(&gangpb.PlanCheckpointRequest{SlowHosts: []string{slow}}); slices.Contains(plan.GetRankReplicas(), slow) {
 		t.Errorf("the replicas are %v, expected none on %s", plan.GetRankReplicas(), slow)
 	}
+	writer := job.FindRankHost(0)
+	if plan := requestPlan(&gangpb.PlanCheckpointRequest{SlowHosts: []string{writer}}); !slices.Contains(plan.GetSlowHosts(), writer) {
+		t.Errorf("the plan has the slow hosts %v, expected its writer %s", plan.GetSlowHosts(), writer)
+	}
 	others := slices.DeleteFunc(slices.Collect(maps.Keys(h.agents)), func(name string) bool { return name == slow })
 	for expected, replacement := range map[string]*gangpb.ReplicaReplacement{"": {}, slow: {FormerHost: slow}} {
 		replacement.Writer, replacement.Rank, replacement.ExcludedHosts, replacement.IsOptional = job.FindRankHost(0), proto.Uint32(0), others, true

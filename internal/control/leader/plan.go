@@ -59,11 +59,13 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		}
 		delay = c.reserveCut(j, slices.Concat(sources, replicas), request)
 	}
+	addresses := c.collectAddresses(sources, replicas)
 	return &gangpb.CheckpointPlan{
 		Delay:            durationpb.New(delay),
 		RankReplicas:     replicas[:len(replicas)-1],
 		DirectoryReplica: replicas[len(replicas)-1],
-		Addresses:        c.collectAddresses(sources, replicas),
+		Addresses:        addresses,
+		SlowHosts:        slices.DeleteFunc(c.listSlowHosts(), func(name string) bool { return addresses[name] == nil }),
 	}, nil
 }
 

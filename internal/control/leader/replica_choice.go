@@ -24,6 +24,10 @@ func (c *Core) recordSlowHosts(names []string) {
 	}
 }
 
+func (c *Core) listSlowHosts() []string {
+	return c.listHostNames(func(h *host) bool { return c.uptime < h.slowTransfersUntil })
+}
+
 // buildReplicaCluster returns the hosts that can hold second copies, and those of them that should not.
 func (c *Core) buildReplicaCluster() (cluster *scheduler.Cluster, avoidHosts []string) {
 	// A host that is only between sessions stays a holder, so that a failover costs no full transfer.
@@ -82,7 +86,7 @@ func (c *Core) selectCutReplicas(j *job, sources, avoidHosts, currentReplicas []
 // replaceReplicas answers the replacements of request, and charges the hosts that it returns.
 func (c *Core) replaceReplicas(j *job, request *gangpb.PlanCheckpointRequest) *gangpb.CheckpointPlan {
 	cluster, unfitHosts := c.buildReplicaCluster()
-	slowHosts := c.listHostNames(func(h *host) bool { return c.uptime < h.slowTransfersUntil })
+	slowHosts := c.listSlowHosts()
 	sizes, replicas := j.listImageSizes(), slices.Clone(j.replicas)
 	if len(replicas) == 0 {
 		// An earlier leader has planned the cut.

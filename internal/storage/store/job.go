@@ -207,6 +207,10 @@ func (j *job) raiseFloor(floor Generation) error {
 	j.cancelServedPinsLocked(func(generation Generation) bool { return generation.isBelow(floor) })
 	for _, l := range j.lineages {
 		l.dropProvisionalUpToLocked(floor)
+		// That cut has committed without this copy. A migration with a lower generation may still be streaming.
+		if floor.Incarnation > 0 && l.streams.endIf(func(lease streamLease) bool { return lease.generation == floor }) {
+			l.recordGarbageLocked()
+		}
 		for _, r := range l.roots {
 			if r.isPinned && r.generation.isBelow(floor) {
 				r.isPinned = false

@@ -65,6 +65,25 @@ func TestReleaseRangeKeepsTheStreamOfALaterGeneration(t *testing.T) {
 	}
 }
 
+// requestPin begins a Replicate with generation 1.2, and returns its connection.
+func requestPin(t *testing.T, image *Image, replica *testHost) *connection {
+	c, err := image.lineage.store.pool.openConnection(t.Context(), replica.address, 0)
+	checkNoError(t, err)
+	t.Cleanup(c.close)
+	c.timeout = 30 * time.Second
+	request := peer{image.lineage, replica.address}.newRequest(pacing.Save)
+	request.Operation = &storepb.Request_Pin{Pin: &storepb.Pin{Reference: image.GetReference(), Generation: encodeGeneration(Generation{1, 2})}}
+	checkNoError(t, c.send(request, nil))
+	return c
+}
+
+func receiveResponse(t *testing.T, c *connection) *storepb.Response {
+	var response storepb.Response
+	_, err := receiveFrame(c.reader, &response, nil)
+	checkNoError(t, err)
+	return &response
+}
+
 func TestReleaseEndsThePinOfASilentSender(t *testing.T) {
 	for name, release := range map[string]func(*testHost) error{
 		"range": func(h *testHost) error { return h.ReleaseRange(testJob, Generation{1, 1}, Generation{2, 0}) },
@@ -72,21 +91,31 @@ func TestReleaseEndsThePinOfASilentSender(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			primary, replica := startHost(t), startHost(t)
-			image := primary.writeDense(t, mebibyte)
-			c, err := primary.pool.openConnection(t.Context(), replica.address, 0)
-			checkNoError(t, err)
-			defer c.close()
-			request := peer{image.lineage, replica.address}.newRequest(pacing.Save)
-			request.Operation = &storepb.Request_Pin{Pin: &storepb.Pin{Reference: image.GetReference(), Generation: encodeGeneration(Generation{1, 2})}}
-			checkNoError(t, c.send(request, nil))
-			c.timeout = 30 * time.Second
-			var response storepb.Response
-			for response.GetDemand() != nil || response.GetStatus() != storepb.Status_STATUS_STALE {
-				_, err = receiveFrame(c.reader, &response, nil)
-				if checkNoError(t, err); response.GetDemand() != nil {
-					checkNoError(t, release(replica))
-				}
+			c := requestPin(t, primary.writeDense(t, mebibyte).Image, replica)
+			for response := receiveResponse(t, c); response.GetStatus() != storepb.Status_STATUS_STALE; response = receiveResponse(t, c) {
+				checkNoError(t, release(replica))
 			}
 		})
 	}
+}
+
+func TestInterruptedCopyStaysUntilItsCutCommits(t *testing.T) {
+	primary, replica := startHost(t), startHost(t)
+	image := primary.writeDense(t, 8*mebibyte)
+	c, transfer := requestPin(t, image.Image, replica), pacing.NewTransfer(pacing.Demand{Class: pacing.Save})
+	for replica.getUsedBytes() < mebibyte {
+		checkNoError(t, image.supplyDemand(t.Context(), transfer, c, peer{image.lineage, replica.address}, receiveResponse(t, c).GetDemand()))
+	}
+	c.close()
+	l := replica.findLineage(testJob, image.lineage.id)
+	for openCount := 1; openCount > 0; time.Sleep(time.Millisecond) {
+		l.mu.Lock()
+		openCount = len(l.roots)
+		l.mu.Unlock()
+	}
+	if usedBytes := replica.getUsedBytes(); usedBytes < mebibyte {
+		t.Errorf("the replica has %d bytes after its sender has left, expected %d", usedBytes, mebibyte)
+	}
+	checkNoError(t, replica.Release(testJob, Generation{1, 2}))
+	replica.checkImageCount(t, 0)
 }

@@ -151,6 +151,11 @@ func (s *Store) servePin(c *connection, request *storepb.Request) error {
 	storeID, err := image.pin(ctx, generation, request.GetPin().GetIsProvisional())
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrStale) {
 		err = cause
+	} else if err != nil && cause != nil && generation.Incarnation > 0 {
+		// The sender has left, and may return after it has tried another store.
+		image.lineage.mu.Lock()
+		image.lineage.streams[address{segmentID: image.root.top.address.segmentID}] = streamLease{time.Now(), generation}
+		image.lineage.mu.Unlock()
 	}
 	if err != nil && s.wasDiskFullRecently() {
 		// The sender turns to another store, and this disk needs the space of what it has streamed.
