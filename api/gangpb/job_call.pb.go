@@ -223,7 +223,9 @@ type Claim struct {
 	// The claim ends once Publication.sequence reaches this, or the job's output is written. The highest value keeps it until the next call.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
 	// A lock's claim also ends after a restart, unless the job renews it. Its holder cannot take it again ahead of a job that waits.
-	IsLock        bool `protobuf:"varint,3,opt,name=is_lock,json=isLock" json:"is_lock,omitempty"`
+	IsLock bool `protobuf:"varint,3,opt,name=is_lock,json=isLock" json:"is_lock,omitempty"`
+	// A rename's claim outlasts a publication that leaves any path unwritten, because the old name may have stayed.
+	IsRename      bool `protobuf:"varint,4,opt,name=is_rename,json=isRename" json:"is_rename,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *Claim) GetSequence() uint64 {
 func (x *Claim) GetIsLock() bool {
 	if x != nil {
 		return x.IsLock
+	}
+	return false
+}
+
+func (x *Claim) GetIsRename() bool {
+	if x != nil {
+		return x.IsRename
 	}
 	return false
 }
@@ -332,7 +341,9 @@ type ClaimResult struct {
 	// The denied claim waits only for a publication.
 	IsEnding bool `protobuf:"varint,2,opt,name=is_ending,json=isEnding" json:"is_ending,omitempty"`
 	// Another job has been denied the granted claim.
-	IsContended   bool `protobuf:"varint,3,opt,name=is_contended,json=isContended" json:"is_contended,omitempty"`
+	IsContended bool `protobuf:"varint,3,opt,name=is_contended,json=isContended" json:"is_contended,omitempty"`
+	// For a query without keys: the job's saved claims of names. is_contended then means that another job waits for one of its locks.
+	OwnClaims     []*Claim `protobuf:"bytes,4,rep,name=own_claims,json=ownClaims" json:"own_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +397,13 @@ func (x *ClaimResult) GetIsContended() bool {
 		return x.IsContended
 	}
 	return false
+}
+
+func (x *ClaimResult) GetOwnClaims() []*Claim {
+	if x != nil {
+		return x.OwnClaims
+	}
+	return nil
 }
 
 // JobCallSignal is a signal for a job of the same owner.
@@ -623,19 +641,22 @@ const file_api_gangpb_job_call_proto_rawDesc = "" +
 	"\fquery_claims\x18\x15 \x01(\v2\x13.gang.v1.ClaimQueryH\x00R\vqueryClaims\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestIdB\x06\n" +
-	"\x04kind\"N\n" +
+	"\x04kind\"k\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
-	"\ais_lock\x18\x03 \x01(\bR\x06isLock\" \n" +
+	"\ais_lock\x18\x03 \x01(\bR\x06isLock\x12\x1b\n" +
+	"\tis_rename\x18\x04 \x01(\bR\bisRename\" \n" +
 	"\n" +
 	"ClaimQuery\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\x06R\x04keys\"n\n" +
+	"\x04keys\x18\x01 \x03(\x06R\x04keys\"\x9d\x01\n" +
 	"\vClaimResult\x12\x1f\n" +
 	"\vdenied_keys\x18\x01 \x03(\x06R\n" +
 	"deniedKeys\x12\x1b\n" +
 	"\tis_ending\x18\x02 \x01(\bR\bisEnding\x12!\n" +
-	"\fis_contended\x18\x03 \x01(\bR\visContended\"h\n" +
+	"\fis_contended\x18\x03 \x01(\bR\visContended\x12-\n" +
+	"\n" +
+	"own_claims\x18\x04 \x03(\v2\x0e.gang.v1.ClaimR\townClaims\"h\n" +
 	"\rJobCallSignal\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x05R\x06number\x12-\n" +
@@ -689,16 +710,17 @@ var file_api_gangpb_job_call_proto_depIdxs = []int32{
 	4,  // 2: gang.v1.JobCall.signal:type_name -> gang.v1.JobCallSignal
 	1,  // 3: gang.v1.JobCall.claim:type_name -> gang.v1.Claim
 	2,  // 4: gang.v1.JobCall.query_claims:type_name -> gang.v1.ClaimQuery
-	8,  // 5: gang.v1.JobCallSignal.target:type_name -> gang.v1.SignalTarget
-	9,  // 6: gang.v1.ChildJob.spec:type_name -> gang.v1.JobSpec
-	10, // 7: gang.v1.JobCallResult.job:type_name -> gang.v1.Job
-	11, // 8: gang.v1.JobCallResult.summaries:type_name -> gang.v1.JobSummary
-	3,  // 9: gang.v1.JobCallResult.claim:type_name -> gang.v1.ClaimResult
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 5: gang.v1.ClaimResult.own_claims:type_name -> gang.v1.Claim
+	8,  // 6: gang.v1.JobCallSignal.target:type_name -> gang.v1.SignalTarget
+	9,  // 7: gang.v1.ChildJob.spec:type_name -> gang.v1.JobSpec
+	10, // 8: gang.v1.JobCallResult.job:type_name -> gang.v1.Job
+	11, // 9: gang.v1.JobCallResult.summaries:type_name -> gang.v1.JobSummary
+	3,  // 10: gang.v1.JobCallResult.claim:type_name -> gang.v1.ClaimResult
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_call_proto_init() }

@@ -952,8 +952,11 @@ type SavedClaim struct {
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
 	// The incarnation that has claimed a lock, or 0 for a name.
 	LockIncarnation uint64 `protobuf:"varint,3,opt,name=lock_incarnation,json=lockIncarnation" json:"lock_incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IsRename        bool   `protobuf:"varint,4,opt,name=is_rename,json=isRename" json:"is_rename,omitempty"`
+	// The job's requeue_time at the grant. A resume resets the sequence of the job's publication.
+	RequeueTime   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=requeue_time,json=requeueTime" json:"requeue_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedClaim) Reset() {
@@ -1005,6 +1008,20 @@ func (x *SavedClaim) GetLockIncarnation() uint64 {
 		return x.LockIncarnation
 	}
 	return 0
+}
+
+func (x *SavedClaim) GetIsRename() bool {
+	if x != nil {
+		return x.IsRename
+	}
+	return false
+}
+
+func (x *SavedClaim) GetRequeueTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RequeueTime
+	}
+	return nil
 }
 
 // SubmissionResult is what a replayed sbatch needs to know of a job that it has submitted.
@@ -1487,12 +1504,14 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x0fcall_generation\x18\x85\a \x01(\v2\x13.gang.v1.GenerationR\x0ecallGeneration\x120\n" +
 	"\x05usage\x18\xd4\x02 \x03(\v2\x19.gang.state.v1.DailyUsageR\x05usage\x12O\n" +
 	"\x12submission_results\x18\x86\a \x03(\v2\x1f.gang.state.v1.SubmissionResultR\x11submissionResults\x122\n" +
-	"\x06claims\x18\xb6\a \x03(\v2\x19.gang.state.v1.SavedClaimR\x06claims\"e\n" +
+	"\x06claims\x18\xb6\a \x03(\v2\x19.gang.state.v1.SavedClaimR\x06claims\"\xc1\x01\n" +
 	"\n" +
 	"SavedClaim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
-	"\x10lock_incarnation\x18\x03 \x01(\x04R\x0flockIncarnation\"\x82\x02\n" +
+	"\x10lock_incarnation\x18\x03 \x01(\x04R\x0flockIncarnation\x12\x1b\n" +
+	"\tis_rename\x18\x04 \x01(\bR\bisRename\x12=\n" +
+	"\frequeue_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\"\x82\x02\n" +
 	"\x10SubmissionResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x15\n" +
@@ -1609,16 +1628,17 @@ var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	8,  // 34: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
 	7,  // 35: gang.state.v1.JobRecord.submission_results:type_name -> gang.state.v1.SubmissionResult
 	6,  // 36: gang.state.v1.JobRecord.claims:type_name -> gang.state.v1.SavedClaim
-	25, // 37: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
-	26, // 38: gang.state.v1.SubmissionResult.cause:type_name -> gang.v1.CauseKind
-	27, // 39: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
-	8,  // 40: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
-	16, // 41: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	16, // 37: gang.state.v1.SavedClaim.requeue_time:type_name -> google.protobuf.Timestamp
+	25, // 38: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
+	26, // 39: gang.state.v1.SubmissionResult.cause:type_name -> gang.v1.CauseKind
+	27, // 40: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	8,  // 41: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	16, // 42: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }

@@ -729,8 +729,10 @@ type CloseState struct {
 	IsOverwritten bool `protobuf:"varint,6,opt,name=is_overwritten,json=isOverwritten,proto3" json:"is_overwritten,omitempty"`
 	// Its latest change that was not an append.
 	RewriteSequence uint64 `protobuf:"fixed64,7,opt,name=rewrite_sequence,json=rewriteSequence,proto3" json:"rewrite_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of sequence counts even if it is empty, because an fsync or an unlock has completed it.
+	IsSynced      bool `protobuf:"varint,8,opt,name=is_synced,json=isSynced,proto3" json:"is_synced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CloseState) Reset() {
@@ -810,6 +812,13 @@ func (x *CloseState) GetRewriteSequence() uint64 {
 		return x.RewriteSequence
 	}
 	return 0
+}
+
+func (x *CloseState) GetIsSynced() bool {
+	if x != nil {
+		return x.IsSynced
+	}
+	return false
 }
 
 // Link is a directory entry, stored with the inode that it names.
@@ -1506,8 +1515,10 @@ type FormerOutput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// Includes its modification time. Unset if the transfer has removed an input that a resume has restored.
-	Times         *TimeRange `protobuf:"bytes,2,opt,name=times,proto3" json:"times,omitempty"`
-	IsDirectory   bool       `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	Times       *TimeRange `protobuf:"bytes,2,opt,name=times,proto3" json:"times,omitempty"`
+	IsDirectory bool       `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	// If not 0, the job still has its input there, and only this mode is former.
+	Mode          uint32 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1572,13 @@ func (x *FormerOutput) GetIsDirectory() bool {
 		return x.IsDirectory
 	}
 	return false
+}
+
+func (x *FormerOutput) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
 }
 
 // ContestedDirectory is one that the job has created although another job had too, and in which it has created nothing.
@@ -2512,7 +2530,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\vUnseenLinks\x12-\n" +
 	"\x04file\x18\x01 \x01(\v2\x19.gang.jobfs.BaseReferenceR\x04file\x12\x1d\n" +
 	"\n" +
-	"link_count\x18\x02 \x01(\rR\tlinkCount\"\x84\x02\n" +
+	"link_count\x18\x02 \x01(\rR\tlinkCount\"\xa1\x02\n" +
 	"\n" +
 	"CloseState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12\x1f\n" +
@@ -2522,7 +2540,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x0fchange_sequence\x18\x04 \x01(\x06R\x0echangeSequence\x12\x17\n" +
 	"\ais_open\x18\x05 \x01(\bR\x06isOpen\x12%\n" +
 	"\x0eis_overwritten\x18\x06 \x01(\bR\risOverwritten\x12)\n" +
-	"\x10rewrite_sequence\x18\a \x01(\x06R\x0frewriteSequence\"\xf4\x01\n" +
+	"\x10rewrite_sequence\x18\a \x01(\x06R\x0frewriteSequence\x12\x1b\n" +
+	"\tis_synced\x18\b \x01(\bR\bisSynced\"\xf4\x01\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
@@ -2593,11 +2612,12 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x0eformer_outputs\x18\x96\x01 \x03(\v2\x18.gang.jobfs.FormerOutputR\rformerOutputs\x12\"\n" +
 	"\fput_receipts\x18\x97\x01 \x03(\x06R\vputReceipts\x12&\n" +
 	"\x0eclaim_sequence\x18\x98\x01 \x01(\x06R\rclaimSequence\x12T\n" +
-	"\x15contested_directories\x18\x99\x01 \x03(\v2\x1e.gang.jobfs.ContestedDirectoryR\x14contestedDirectories\"r\n" +
+	"\x15contested_directories\x18\x99\x01 \x03(\v2\x1e.gang.jobfs.ContestedDirectoryR\x14contestedDirectories\"\x86\x01\n" +
 	"\fFormerOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
 	"\x05times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\x05times\x12!\n" +
-	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"G\n" +
+	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x12\x12\n" +
+	"\x04mode\x18\x04 \x01(\rR\x04mode\"G\n" +
 	"\x12ContestedDirectory\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
 	"\ttrue_path\x18\x02 \x01(\fR\btruePath\"E\n" +
