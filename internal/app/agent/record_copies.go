@@ -41,7 +41,9 @@ type recordCopies struct {
 	control              gangpb.ControlClient
 	logger               *slog.Logger
 	// stored maps the job ID of each copy on disk to its version, or to 0 if the leader must replace it in any case.
-	stored                   map[string]uint64
+	stored map[string]uint64
+	// storedMu guards stored during updateAll.
+	storedMu                 sync.Mutex
 	versions, failedVersions *versionTable
 }
 
@@ -127,6 +129,8 @@ func (r *recordCopies) getPath(directoryName, jobID string) string {
 func (r *recordCopies) listJobs() []string { return slices.Collect(maps.Keys(r.stored)) }
 
 func (r *recordCopies) setStored(jobID string, stored *gangpb.RecordCopy) {
+	r.storedMu.Lock()
+	defer r.storedMu.Unlock()
 	if r.stored[jobID] = 0; stored.GetAuthorityFingerprint() == r.authorityFingerprint {
 		r.stored[jobID] = stored.GetVersion()
 	}
@@ -156,14 +160,30 @@ func readMessage(path string, message proto.Message) error {
 	return proto.Unmarshal(encoded, message)
 }
 
+// updateAll calls update concurrently for entries, whose jobs differ, and returns the result for each.
+func (r *recordCopies) updateAll(ctx context.Context, entries []*gangpb.Retention) []error {
+	results := make([]error, len(entries))
+	var tasks sync.WaitGroup
+	for index, entry := range entries {
+		tasks.Go(func() { results[index] = r.update(ctx, entry) })
+	}
+	tasks.Wait()
+	return results
+}
+
 // update stores or deletes a job's copy, as entry demands.
 func (r *recordCopies) update(ctx context.Context, entry *gangpb.Retention) (err error) {
-	switch version, isStored := r.stored[entry.JobId]; {
+	r.storedMu.Lock()
+	version, isStored := r.stored[entry.JobId]
+	r.storedMu.Unlock()
+	switch {
 	case entry.Remove || entry.DeletesRecord:
 		r.failedVersions.set(entry.JobId, 0)
 		if r.versions.set(entry.JobId, 0); isStored {
 			if err = errors.Join(r.removeFile(recordsDirectoryName, entry.JobId), r.removeFile(endedJobsDirectoryName, entry.JobId)); err == nil {
+				r.storedMu.Lock()
 				delete(r.stored, entry.JobId)
+				r.storedMu.Unlock()
 			}
 		}
 	case entry.RecordVersion != 0 && entry.RecordVersion != version:

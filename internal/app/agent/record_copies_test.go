@@ -2,11 +2,16 @@ package agent
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -70,6 +75,35 @@ func TestRecordCopySurvivesARestartAndIsReportedBeforeItsDeletion(t *testing.T) 
 		t.Errorf("the first report has the versions %v, expected %d", first.RecordVersions, stored.Version)
 	}
 	h.expectReportedCopy(session, stored)
+}
+
+// gatheringLeader answers no call of GetRecordCopy before pendingCalls is done.
+type gatheringLeader struct {
+	gangpb.ControlClient
+	pendingCalls sync.WaitGroup
+}
+
+func (l *gatheringLeader) GetRecordCopy(_ context.Context, request *gangpb.JobRequest, _ ...grpc.CallOption) (*gangpb.RecordCopy, error) {
+	l.pendingCalls.Done()
+	l.pendingCalls.Wait()
+	if request.Job == "refused" {
+		return nil, errors.New("refused")
+	}
+	return &gangpb.RecordCopy{JobId: request.Job, Version: 7}, nil
+}
+
+func TestRecordCopiesOfSeveralJobsAreFetchedAtOnce(t *testing.T) {
+	leader := &gatheringLeader{}
+	records := openRecordCopies(t.TempDir(), "", leader, slog.New(slog.DiscardHandler))
+	queue := retentionQueue{records: records, logger: records.logger, applied: map[string]*gangpb.Retention{}}
+	entries := []*gangpb.Retention{{JobId: "first", RecordVersion: 7}, {JobId: "refused", RecordVersion: 7}, {JobId: "last", RecordVersion: 7}}
+	leader.pendingCalls.Add(len(entries))
+	if remaining := queue.applyEntries(t.Context(), entries); !slices.Equal(remaining, entries[1:2]) {
+		t.Errorf("the remaining entries are %v, expected %v", remaining, entries[1:2])
+	}
+	if expected := map[string]uint64{"first": 7, "last": 7}; !maps.Equal(records.stored, expected) {
+		t.Errorf("the stored versions are %v, expected %v", records.stored, expected)
+	}
 }
 
 func TestRecordCopyOfAnEarlierReleaseIsReported(t *testing.T) {

@@ -15,6 +15,10 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
+// maxConcurrentUpdateCount records are fetched and synced at once. One at a time, each fetch waits for a pass of the leader
+// over all jobs, and a confirmed cancellation waits for that fetch (journal/cost-of-the-fixes.md).
+const maxConcurrentUpdateCount = 32
+
 // inventory is what the host stores.
 type inventory struct {
 	storeID              string
@@ -104,18 +108,7 @@ func (q *retentionQueue) run(ctx context.Context) error {
 			q.logger.Warn("cannot return job records to the leader", "error", err)
 			continue
 		}
-		pending.entries = slices.DeleteFunc(pending.entries, func(entry *gangpb.Retention) bool {
-			if proto.Equal(entry, q.applied[entry.JobId]) {
-				return false // Each directive lists all the host's jobs, so a repetition waits for the refresh.
-			}
-			err := errors.Join(q.records.update(ctx, entry), q.releaseStorage(entry), q.surplus.releaseCopies(q.store, entry))
-			if err != nil {
-				q.logger.Warn("cannot apply a job's retention", "job", entry.JobId, "error", err)
-			} else {
-				q.applied[entry.JobId] = entry
-			}
-			return err == nil
-		})
+		pending.entries = q.applyEntries(ctx, pending.entries)
 		// Restored managers ask only for the records of the jobs that a session's first report lists.
 		if q.hasUnlistedRecord() {
 			current := *q.getInventory()
@@ -123,6 +116,31 @@ func (q *retentionQueue) run(ctx context.Context) error {
 			q.inventory.Store(&current)
 		}
 	}
+}
+
+// applyEntries returns the entries that have failed, and those that wait for the refresh.
+func (q *retentionQueue) applyEntries(ctx context.Context, entries []*gangpb.Retention) (remaining []*gangpb.Retention) {
+	var due []*gangpb.Retention
+	for _, entry := range entries {
+		// Each directive lists all the host's jobs, so a repetition waits for the refresh.
+		if proto.Equal(entry, q.applied[entry.JobId]) {
+			remaining = append(remaining, entry)
+		} else {
+			due = append(due, entry)
+		}
+	}
+	for group := range slices.Chunk(due, maxConcurrentUpdateCount) {
+		recordErrors := q.records.updateAll(ctx, group)
+		for index, entry := range group {
+			if err := errors.Join(recordErrors[index], q.releaseStorage(entry), q.surplus.releaseCopies(q.store, entry)); err != nil {
+				q.logger.Warn("cannot apply a job's retention", "job", entry.JobId, "error", err)
+				remaining = append(remaining, entry)
+			} else {
+				q.applied[entry.JobId] = entry
+			}
+		}
+	}
+	return remaining
 }
 
 func mergeJobIDs(lists ...[]string) []string {
