@@ -24,7 +24,7 @@ import (
 const (
 	// maxScriptBytes is Slurm's default.
 	maxScriptBytes = 4 << 20
-	// maxConcurrentCallCount bounds the submissions or cancellations in progress.
+	// maxConcurrentCallCount bounds the submissions in progress.
 	maxConcurrentCallCount = 16
 )
 

@@ -22,6 +22,9 @@ import (
 // cancelPollInterval is how often scancel tests whether a cancellation is on record.
 const cancelPollInterval = 50 * time.Millisecond
 
+// maxConcurrentStopCount bounds the cancellations or signals in progress. Each waits about 100 ms for the report of a host.
+const maxConcurrentStopCount = 128
+
 var scancelCommand = &Command{
 	Name: "scancel", Summary: "Cancel or signal jobs", operands: "[JOB...]", run: (*Session).runScancel,
 	options: newOptionTable(optionApplied, "A|account= b|batch f|full me n|name|jobname|job-name= w|nodelist= p|partition= Q|quiet s|signal= t|state= u|user=").join(
@@ -108,7 +111,7 @@ func (s *Session) printJobError(jobID string, err error) {
 func (s *Session) stopJobs(jobs []*gangpb.JobSummary, stop func(*gangpb.JobSummary) error) error {
 	var mu sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentCallCount)
+	group.SetLimit(maxConcurrentStopCount)
 	for _, holdsHosts := range []bool{false, true} {
 		for _, job := range slices.Backward(jobs) {
 			if len(job.GetHosts()) > 0 != holdsHosts {
