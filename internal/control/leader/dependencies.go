@@ -206,9 +206,9 @@ func (r *chainRunner) dropMetDependencies(jobs ...*job) {
 	}
 }
 
-// explainFailedDependency returns why the job's dependencies will not succeed, or "".
-func (r *chainRunner) explainFailedDependency(j *job) string {
-	for _, dependency := range j.GetSpec().GetAfter() {
+// explainFailedDependency returns why the dependencies of spec will not succeed, or "".
+func (r *chainRunner) explainFailedDependency(spec *gangpb.JobSpec) string {
+	for _, dependency := range spec.GetAfter() {
 		switch earlier := r.jobsByID[dependency.GetJob()]; {
 		case earlier == nil:
 			return fmt.Sprintf("it runs after job %s, which was removed", dependency.GetJob())
@@ -241,11 +241,12 @@ func (r *chainRunner) advanceChains() {
 		if !j.GetAwaitsDependencies() || j.GetState() != stateQueued && !j.isStoppedByDependency() {
 			continue
 		}
-		switch failure := r.explainFailedDependency(j); {
+		switch failure := r.explainFailedDependency(j.GetSpec()); {
 		case failure != "" && j.GetState() == stateQueued:
 			r.core.endJob(j, &gangpb.JobResult{State: stateCanceled, ExitCode: exitCodeFailure, Reason: failure, Cause: &gangpb.Cause{Kind: gangpb.CauseDependencyFailed}})
 		case failure != "":
 		case j.isStoppedByDependency():
+			r.followRequeues(j.GetSpec())
 			r.core.requeueJob(j)
 			r.core.saveJob(j)
 			fallthrough

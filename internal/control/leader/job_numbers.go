@@ -34,6 +34,17 @@ func (c *Core) releaseNumber(j *job) {
 	}
 }
 
+// takeReportedNumber precedes the replacement of the job's record by reported. The job keeps its number, unless a requeue has given it another that is free.
+func (c *Core) takeReportedNumber(j *job, reported *gangpb.Job) {
+	if reported.GetSpec().GetSlurm().GetNextRunId() == "" || c.jobsByNumber[reported.GetNumber()] != nil {
+		reported.Number = j.GetNumber()
+		return
+	}
+	delete(c.jobsByNumber, j.GetNumber())
+	j.Number = reported.GetNumber()
+	c.indexNumber(j)
+}
+
 // assignNumber gives the job the next number. The caller stores the job, after the change that this records.
 func (c *Core) assignNumber(j *job) {
 	c.lastJobNumber++

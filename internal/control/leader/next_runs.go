@@ -81,6 +81,25 @@ func (s *jobSet) findNewestRun(j *job) *job {
 	return j
 }
 
+// followRequeues lets an ended job that is resumed wait for the runs that have replaced its dependencies meanwhile.
+func (s *jobSet) followRequeues(spec *gangpb.JobSpec) {
+	for _, dependency := range spec.GetAfter() {
+		if earlier := s.jobsByID[dependency.GetJob()]; earlier != nil && dependency.GetCondition() != conditionStarted && earlier.GetId() != spec.GetSlurm().GetPreviousRunId() {
+			dependency.Job = s.findNewestRun(earlier).GetId()
+		}
+	}
+}
+
+// unlinkRun precedes the removal of j. If that is between two runs, each then refers to the other.
+func (c *Core) unlinkRun(j *job) {
+	slurm := j.GetSpec().GetSlurm()
+	if previous, next := c.jobsByID[slurm.GetPreviousRunId()], c.jobsByID[slurm.GetNextRunId()]; previous != nil && next != nil {
+		previous.Spec.Slurm.NextRunId, next.Spec.Slurm.PreviousRunId = next.GetId(), previous.GetId()
+		c.saveJob(previous)
+		c.saveJob(next)
+	}
+}
+
 // isCurrentRun is false for a job that is replaced, and for a next run that has not replaced its previous one.
 func (s *jobSet) isCurrentRun(j *job) bool {
 	previous := s.jobsByID[j.GetSpec().GetSlurm().GetPreviousRunId()]

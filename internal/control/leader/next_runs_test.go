@@ -51,3 +51,45 @@ func TestJobWithNoRequeueSurvivesItsHost(t *testing.T) {
 	h.advance(time.Second)
 	h.expectJob(job, "recovering", 2, job.GetCoordinator())
 }
+
+// replaceRun requeues a running job, and returns its next run once that runs.
+func (h *harness) replaceRun(previous *gangpb.Job) *gangpb.Job {
+	next := h.submit(newRequeueSpec(previous))
+	h.check(h.core.EndJob(previous.GetCoordinator(), &gangpb.EndJobRequest{Job: getFence(previous), Result: h.getJob(previous.GetId()).GetStopRequest()}))
+	h.flush()
+	return h.getJob(next.GetId())
+}
+
+func newOrderedSpec(condition gangpb.DependencyCondition, earlier ...*gangpb.Job) *gangpb.JobSpec {
+	spec := newSlurmSpec()
+	for _, job := range earlier {
+		spec.After = append(spec.After, &gangpb.Dependency{Job: job.GetId(), Condition: condition, IsOrderOnly: true})
+	}
+	return spec
+}
+
+func TestResumedDependentWaitsForTheNewestRun(t *testing.T) {
+	h := newHarness(t, 3)
+	first, failing := h.run(newSlurmSpec()), h.run(newSlurmSpec())
+	spec := newOrderedSpec(gangpb.DependencyCondition_DEPENDENCY_CONDITION_ENDED, first)
+	canceled := h.submit(spec)
+	spec.After = append(spec.After, newOrderedSpec(gangpb.DependencyCondition_DEPENDENCY_CONDITION_SUCCEEDED, failing).GetAfter()...)
+	stopped := h.submit(spec)
+	h.check(h.core.CancelJob(admin, canceled.GetId()))
+	h.commitOutput(failing, failure)
+	second := h.replaceRun(first)
+	h.check(h.core.ResumeJob(admin, canceled.GetId()))
+	h.check(h.core.ResumeJob(admin, failing.GetId()))
+	h.advance(time.Second)
+	h.expectJob(canceled, "queued", 0, "waiting for job "+second.GetId())
+	h.expectJob(stopped, "queued", 0, "waiting for job "+second.GetId())
+}
+
+func TestDependencyReachesTheNewestRunAcrossARemovedOne(t *testing.T) {
+	h := newHarness(t, 3)
+	first := h.run(newSlurmSpec())
+	second := h.replaceRun(first)
+	third := h.replaceRun(second)
+	h.check(h.core.RemoveJob(admin, second.GetId()))
+	h.expectJob(h.submit(newOrderedSpec(gangpb.DependencyCondition_DEPENDENCY_CONDITION_ENDED, first)), "queued", 0, "waiting for job "+third.GetId())
+}

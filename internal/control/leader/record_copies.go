@@ -63,7 +63,7 @@ func (c *Core) advanceRecordVersion(j *job) {
 	// A restore discards the placement, to which the other changes of a placed job belong.
 	if isCommit || !j.isPlaced() || j.record.GetSignalSequence() != j.saved.GetSignalSequence() || !proto.Equal(j.GetSpec(), saved.GetSpec()) ||
 		j.record.GetHasAdminPriority() != j.saved.GetHasAdminPriority() || !proto.Equal(j.GetStopRequest(), saved.GetStopRequest()) ||
-		j.GetPublication().GetSequence() != saved.GetPublication().GetSequence() || j.hasNewSubmissionResults() {
+		j.GetPublication().GetSequence() != saved.GetPublication().GetSequence() || j.hasNewCalls() {
 		j.record.Version = c.getValueAfter(j.record.GetVersion())
 	}
 	// A cancellation after a later restore decides nothing, because its user may not have seen the newest commit.

@@ -36,7 +36,7 @@ func (c *Core) ReportRecord(caller string, reported *statepb.JobRecord) {
 		c.indexNumber(j)
 	} else {
 		c.releaseJob(j, triggerRestore, "")
-		record.Job.Number = j.GetNumber()
+		c.takeReportedNumber(j, record.GetJob())
 		record.Job.Incarnation, record.Version = max(record.GetJob().GetIncarnation(), j.getLastPlacedIncarnation()), max(record.GetVersion(), j.record.GetVersion())
 		j.Job, j.record, j.stepHistory, j.exhaustedSources = record.GetJob(), record, record.GetStepHistory(), nil
 	}

@@ -90,6 +90,7 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 }
 
 func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
+	c.unlinkRun(j)
 	c.delivery.requestCleanup(j)
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
 	delete(c.jobsByID, j.GetId())

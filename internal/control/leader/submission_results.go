@@ -50,10 +50,11 @@ func (j *job) findSubmissionResult(requestID string) *statepb.SubmissionResult {
 	return nil
 }
 
-// hasNewSubmissionResults reports whether the working copy has results that the saved record lacks.
-func (j *job) hasNewSubmissionResults() bool {
+// hasNewCalls reports whether the working copy knows more than the saved record of calls that a replay must not repeat.
+func (j *job) hasNewCalls() bool {
 	current, saved := j.record.GetSubmissionResults(), j.saved.GetSubmissionResults()
-	return len(current) != len(saved) || len(current) > 0 && current[0].GetJobId() != saved[0].GetJobId()
+	return len(current) != len(saved) || len(current) > 0 && current[0].GetJobId() != saved[0].GetJobId() ||
+		j.record.GetCallGeneration().Compare(j.saved.GetCallGeneration()) != 0 || !slices.Equal(j.record.GetCancelRequestIds(), j.saved.GetCancelRequestIds())
 }
 
 // listSummariesForJob returns only the result of the submission with requestID, if its job was removed.

@@ -31,12 +31,13 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 	if err := cmp.Or(checkUpdatable(j, request.GetResume()), checkResumptionBeforeStall(j, request), checkResumptionBeforeFailure(j, request)); err != nil {
 		return err
 	}
+	spec := buildUpdatedSpec(j.GetSpec(), request)
 	if j.GetAwaitsDependencies() && j.GetState().IsFinal() {
-		if failure := c.chains.explainFailedDependency(j); failure != "" {
+		c.followRequeues(spec)
+		if failure := c.chains.explainFailedDependency(spec); failure != "" {
 			return status.Errorf(codes.FailedPrecondition, "cannot resume job %s: %s", j.GetId(), failure)
 		}
 	}
-	spec := buildUpdatedSpec(j.GetSpec(), request)
 	isResumed := request.GetResume() && (j.GetState() == stateSuspended || j.GetState().IsFinal())
 	hasAdminPriority := j.record.GetHasAdminPriority()
 	if request.Priority != nil {
