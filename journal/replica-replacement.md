@@ -20,7 +20,7 @@ Each choice is named by the sequence of the command that made it, so a delayed r
 
 A cut still aborts if no other host has room, or if a fourth host fails for one image, which points to the writer. The abort is kept for the first case because it leads to the local save and to the release of third copies, which make room.
 
-It also aborts if a host fails after it has [confirmed a copy](bug-commit-names-replaced-replica.md). Sending only that image again would need a further step for writers that have answered, which is not built.
+A host that fails after it has [confirmed a copy](bug-commit-names-replaced-replica.md) needs [a further step](bug-confirmed-replica-aborts-cut.md) for writers that have answered. The rules for slow paths have been [replaced](save-tail.md).
 
 ## Disk space
 

@@ -1,5 +1,7 @@
 # A slow path to a replica host
 
+This is the first design. [The present one](save-tail.md) decides earlier, and can undo its decision.
+
 ## The problem
 
 In [the second full run](full-size-job.md#the-second-full-run), half of the 256 hosts had finished their presave after 79 s, and 90% after 104 s. The last took 473 s. The job was held before its first full checkpoint,
