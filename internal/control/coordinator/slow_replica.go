@@ -51,7 +51,7 @@ type copyReview struct {
 	typicalRate float64
 	// estimates has the unfinished copies whose rate is known.
 	estimates map[*replica]copyEstimate
-	// isSlow is set for those that have lagged for a window.
+	// isSlow is set for those that have lagged for a window, and for their computeAbandonedTime.
 	isSlow map[*replica]bool
 	// isFast is set for both ends of a copy that is not slow. slowPeers has, for each end of a slow copy, the other ends.
 	isFast    map[string]bool
@@ -83,8 +83,7 @@ func (c *Coordinator) newCopyReview(current *step) *copyReview {
 		} else if entry.lagTime.IsZero() {
 			entry.lagTime = c.now
 		}
-		// The rates of healthy hosts drop severalfold for a window, until the target rate ends that.
-		r.isSlow[entry] = !entry.lagTime.IsZero() && c.now.Sub(entry.lagTime) >= c.getRateWindow()
+		r.isSlow[entry] = !entry.lagTime.IsZero() && c.now.Sub(entry.lagTime) >= max(c.getRateWindow(), r.computeAbandonedTime(entry))
 		if r.isSlow[entry] {
 			r.addSlowPeer(entry.writer, entry.host)
 			r.addSlowPeer(entry.host, entry.writer)
@@ -123,6 +122,15 @@ func (r *copyReview) isLagging(entry *replica) bool {
 	estimate, isKnown := r.estimates[entry]
 	return isKnown && (estimate.bytesPerSecond == 0 ||
 		estimate.remainingBytes/estimate.bytesPerSecond > slowCopyFactor*r.writers[entry.writer].remainingBytes/r.typicalRate)
+}
+
+// computeAbandonedTime returns how long another host would need for what the present one has. The transfers of healthy hosts
+// stall for tens of seconds, and nothing predicts the end of that, so a copy first waits for as long as a mistake would cost.
+func (r *copyReview) computeAbandonedTime(entry *replica) time.Duration {
+	if r.estimates[entry].bytesPerSecond == 0 {
+		return 0 // It has waited already.
+	}
+	return time.Duration((float64(entry.pending.SizeBytes) - float64(entry.pending.RemainingBytes)) / r.typicalRate * float64(time.Second))
 }
 
 func (r *copyReview) addSlowPeer(host, peer string) {

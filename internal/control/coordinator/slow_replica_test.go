@@ -224,7 +224,7 @@ func TestSlowCopies(t *testing.T) {
 		},
 		"a host with more ranks keeps its replica hosts": {"hosts=(a,b,c,c,c,c)", func(*linkScenario) {}, "A B C C C C", "", 0, 41},
 		"the whole image is sent if that beats the changes": {
-			"hosts=(a,b,c)", func(s *linkScenario) { s.changeShares, s.receiveFactors["replica-of-c"] = incremental, 5 }, "A B x", "replica-of-c", 1, 17,
+			"hosts=(a,b,c)", func(s *linkScenario) { s.changeShares, s.receiveFactors["replica-of-c"] = incremental, 8 }, "A B x", "replica-of-c", 1, 22,
 		},
 		"few changes stay on a slow path": {
 			"hosts=(a,b,c)", func(s *linkScenario) {
@@ -272,6 +272,19 @@ func TestSlowCopies(t *testing.T) {
 				t.Errorf("%s after %.1f s, expected %s within %.0f s:\n%s", actual, seconds, expected, test.maxSeconds, strings.Join(s.lines, "\n"))
 			}
 		})
+	}
+}
+
+func TestStallThatIsShorterThanAWholeImageRedirectsNothing(t *testing.T) {
+	s := newLinkScenario(t, "hosts=(a,b,c,d,e) ring")
+	s.changeShares = map[string]float64{"a": 0.4, "b": 0.4, "c": 0.4, "d": 0.4, "e": 0.4}
+	s.setSlowHost("c", 25)
+	s.runLine("checkpoint")
+	endTime := s.now.Add(7 * time.Second)
+	s.runUntil(func() bool { return s.now.After(endTime) })
+	s.setSlowHost("c", 1)
+	if s.runUntil(func() bool { return s.commitCount == 1 }); s.countLines("checkpoint 1 sends") > 0 || len(s.listSlowHosts()) > 0 {
+		t.Errorf("expected no redirection and no slow host:\n%s", strings.Join(s.lines, "\n"))
 	}
 }
 
