@@ -43,7 +43,8 @@ func (s *faultSequence) run(ctx, jobContext context.Context) error {
 		control, inject func(context.Context) error
 	}{
 		{"first full checkpoint", s.waitForFullCheckpoint, s.injectNoise},
-		{"move", s.waitForMove, s.injectOutage},
+		{"move", s.waitForMove, nil},
+		{"steps after the move", s.waitForQuietSteps, s.injectOutage},
 		{"outage and second checkpoint", s.waitForSecondCheckpoint, nil},
 		{"quiet steps", s.waitForQuietSteps, s.injectPowerLoss},
 		{"recovery", s.waitForRecovery, nil},
