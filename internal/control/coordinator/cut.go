@@ -95,9 +95,10 @@ type cut struct {
 type presave struct {
 	startTime   time.Time
 	storedBytes uint64
-	// rankHosts is the placement, and peakBytes memoryGrowth.peakBytes, at the latest of stepCount Presave steps.
+	// rankHosts is the placement, and peakBytes memoryGrowth.peakBytes, at the latest Presave step.
 	rankHosts []string
 	peakBytes map[uint32]uint64
+	// stepCount omits the step of cutPrestaging.
 	stepCount int
 	// replicas is that of the latest Presave step, or nil.
 	replicas *replicaTable
@@ -107,7 +108,7 @@ type presave struct {
 // or that has grown much since.
 func (t *cut) listPresavingHosts(c *Coordinator) (hosts []string) {
 	// The pages that a cut replaces in its presave take space that a full disk does not have.
-	if t.prestagingPlan != nil || c.schedule.wasDiskFull || t.presave != nil && t.presave.stepCount >= maxPresaveStepCount {
+	if c.schedule.wasDiskFull || t.presave != nil && t.presave.stepCount >= maxPresaveStepCount {
 		return nil
 	}
 	isPending := map[string]bool{}
@@ -124,8 +125,8 @@ func (t *cut) listPresavingHosts(c *Coordinator) (hosts []string) {
 	return slices.DeleteFunc(c.listHosts(), func(host string) bool { return !isPending[host] || !c.hosts[host].mayOverflowStaging })
 }
 
-func (p *presave) recordStep(placements []*gangpb.RankPlacement, peakBytes map[uint32]uint64) {
-	p.rankHosts, p.peakBytes, p.stepCount = nil, maps.Clone(peakBytes), p.stepCount+1
+func (p *presave) recordRanks(placements []*gangpb.RankPlacement, peakBytes map[uint32]uint64) {
+	p.rankHosts, p.peakBytes = nil, maps.Clone(peakBytes)
 	for _, placement := range placements {
 		p.rankHosts = append(p.rankHosts, placement.Host)
 	}
@@ -207,7 +208,8 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 		t.phase, t.planTime = cutDeferred, c.now.Add(delay)
 	case len(presavingHosts) > 0 && ranksRunOn:
 		t.phase, t.presave = cutPresaving, cmp.Or(t.presave, &presave{startTime: c.now})
-		t.presave.recordStep(c.job.Ranks, c.schedule.growth.peakBytes)
+		t.presave.recordRanks(c.job.Ranks, c.schedule.growth.peakBytes)
+		t.presave.stepCount++
 		c.requireHosts(&t.operation, presavingHosts...)
 		step := &workerpb.Presave{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout())}
 		c.runSaveStep(t, presavingHosts, plan, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: step}})
@@ -215,6 +217,7 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 	case len(prestagingHosts) > 0 && t.prestagingPlan == nil && ranksRunOn && c.migration == nil && !c.job.Spec.IsBatch():
 		t.phase, t.prestagingPlan, t.prestagingTime, t.canWait = cutPrestaging, plan, c.now, false
 		t.presave = cmp.Or(t.presave, &presave{startTime: c.now})
+		t.presave.recordRanks(c.job.Ranks, c.schedule.growth.peakBytes)
 		c.runStep(t, prestagingHosts, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: &workerpb.Presave{Prestages: true}}})
 	default:
 		t.phase, t.plan, t.freezeTime, t.wasHeld = cutFreezing, plan, c.now, c.isHeld()
