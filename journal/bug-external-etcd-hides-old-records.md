@@ -6,6 +6,7 @@ Cause: only the embedded member gave its revisions to the witness, so hosts lear
 
 Fix: each transaction with changes also writes one key, and that key's version is the revision which the leader and the hosts remember. etcd's own revision was rejected: other programs raise it, and so does `--bump-revision` in a restore.
 The leader also compares it with its own disk, because etcd can return with old data while the managers run.
+The first version missed that case if the snapshot was from the current term: it has the term's leader key, so the leader went on writing to it. Each commit now also requires the count that the term expects.
 
 Tests: `TestExternalEtcdWithFewerWritesIsOutdated`, `test/regression/operator/external-etcd-hides-old-records`.
 

@@ -142,10 +142,12 @@ func TestExternalEtcdWithFewerWritesIsOutdated(t *testing.T) {
 	if _, revision := term.GetInitialRevision(); revision != 1 || term.GetOutdatedReason() != "" || !proto.Equal(snapshot.GetRestoreTime(), restoreTime) {
 		t.Fatalf("the term begins at revision %d with %v and the reason %q, expected 1, the time of the restore and none", revision, snapshot, term.GetOutdatedReason())
 	}
-	term.Resign()
 	// The deletion raises etcd's own revision.
 	_, err = store.backend.getClient().Delete(t.Context(), writeCountKey)
 	check(t, err)
+	if err := term.Commit(nil); !errors.Is(err, ErrNotLeader) {
+		t.Errorf("the term in which etcd lost a write got the error %v, expected %v", err, ErrNotLeader)
+	}
 	if beginTerm(t, store).GetOutdatedReason() == "" {
 		t.Error("records with fewer writes than the manager has seen are not outdated")
 	}

@@ -35,6 +35,8 @@ type Term struct {
 	initialRevision uint64
 	lineage         string
 	outdatedReason  *atomic.Pointer[string]
+	// writeCount is the number of times that the term has written writeCountKey.
+	writeCount uint64
 	// splitCount is the number of records that the term has stored in parts.
 	splitCount uint64
 }
@@ -96,6 +98,11 @@ func (t *Term) GetOutdatedReason() string { return *t.outdatedReason.Load() }
 // transact runs operations if the term is still the newest. It ends the term after any error, since
 // the outcome may be unknown.
 func (t *Term) transact(operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	return t.transactIf(nil, operations...)
+}
+
+// transactIf is transact, except that the term also ends unless conditions hold.
+func (t *Term) transactIf(conditions []clientv3.Cmp, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	if t.ctx.Err() != nil {
 		return nil, ErrNotLeader
 	}
@@ -106,7 +113,7 @@ func (t *Term) transact(operations ...clientv3.Op) (*clientv3.TxnResponse, error
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, requestTimeout)
 	defer cancel()
-	response, err := t.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(leaderKey), "=", t.revision)).Then(operations...).Commit()
+	response, err := t.client.Txn(ctx).If(append(conditions, clientv3.Compare(clientv3.ModRevision(leaderKey), "=", t.revision))...).Then(operations...).Commit()
 	if err == nil && !response.Succeeded {
 		err = ErrNotLeader
 	}
@@ -179,10 +186,16 @@ func (t *Term) Commit(changes []*statepb.Change) error {
 }
 
 func (t *Term) storeWrites(writes []clientv3.Op) error {
-	if t.countsWrites && len(writes) > 0 {
-		writes = append(writes, clientv3.OpPut(writeCountKey, ""))
+	var conditions []clientv3.Cmp
+	if t.countsWrites {
+		// An etcd that has returned with a snapshot from this term still has the term's leader key.
+		conditions = []clientv3.Cmp{clientv3.Compare(clientv3.Version(writeCountKey), "=", int64(t.initialRevision+t.writeCount))}
+		if len(writes) > 0 {
+			writes = append(writes, clientv3.OpPut(writeCountKey, ""))
+			t.writeCount++
+		}
 	}
-	if _, err := t.transact(writes...); err != nil {
+	if _, err := t.transactIf(conditions, writes...); err != nil {
 		return fmt.Errorf("store records: %w", err)
 	}
 	return nil
