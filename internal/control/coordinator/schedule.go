@@ -52,6 +52,9 @@ type cutSchedule struct {
 	isRefusalReported bool
 	// targetRate is workerpb.Redirect.TargetBytesPerSecond from the newest step since the last commit that has measured it, or 0.
 	targetRate uint64
+	// laggingHosts has, by workerpb.PendingCopy.Index, the replica hosts of the copies that have lagged for the latter
+	// half of their time or more. formerLaggingHosts is that of the last commit.
+	laggingHosts, formerLaggingHosts map[uint32]string
 	// unreportedSlowHosts go into the next gangpb.PlanCheckpointRequest.
 	unreportedSlowHosts []string
 	slowWriter          slowWriter
@@ -136,6 +139,7 @@ func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 	for index := range s.failedReplicas {
 		s.failedReplicas[index].awaitsCommit = false
 	}
+	s.laggingHosts, s.formerLaggingHosts = nil, s.laggingHosts
 	c.reviewSlowWriter()
 	s.history.Add(duration)
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -51,7 +52,7 @@ type copyReview struct {
 	typicalRate float64
 	// estimates has the unfinished copies whose rate is known.
 	estimates map[*replica]copyEstimate
-	// isSlow is set for those that have lagged for a window, and for their computeAbandonedTime.
+	// isSlow is set for those that have lagged for long enough.
 	isSlow map[*replica]bool
 	// isFast is set for both ends of a copy that is not slow. slowPeers has, for each end of a slow copy, the other ends.
 	isFast    map[string]bool
@@ -78,12 +79,7 @@ func (c *Coordinator) newCopyReview(current *step) *copyReview {
 		if !isPending[entry] && entry.meter.newest.time.After(entry.meter.first.time) {
 			rate = entry.meter.newest.computeRateSince(entry.meter.first)
 		}
-		if !r.isLagging(entry) {
-			entry.lagTime = time.Time{}
-		} else if entry.lagTime.IsZero() {
-			entry.lagTime = c.now
-		}
-		r.isSlow[entry] = !entry.lagTime.IsZero() && c.now.Sub(entry.lagTime) >= max(c.getRateWindow(), r.computeAbandonedTime(entry))
+		r.isSlow[entry] = c.trackLag(r, entry)
 		if r.isSlow[entry] {
 			r.addSlowPeer(entry.writer, entry.host)
 			r.addSlowPeer(entry.host, entry.writer)
@@ -92,6 +88,30 @@ func (c *Coordinator) newCopyReview(current *step) *copyReview {
 		}
 	}
 	return r
+}
+
+// trackLag reports whether the copy has lagged for long enough to be slow.
+func (c *Coordinator) trackLag(r *copyReview, entry *replica) bool {
+	if _, isKnown := r.estimates[entry]; isKnown {
+		delete(c.schedule.laggingHosts, entry.index)
+	}
+	if !r.isLagging(entry) {
+		entry.lagTime = time.Time{}
+		return false
+	}
+	entry.lagTime = cmp.Or(entry.lagTime, c.now)
+	lag := c.now.Sub(entry.lagTime)
+	if 2*lag >= c.now.Sub(entry.meter.first.time) {
+		if c.schedule.laggingHosts == nil {
+			c.schedule.laggingHosts = map[uint32]string{}
+		}
+		c.schedule.laggingHosts[entry.index] = entry.host
+	}
+	return lag >= c.getRateWindow() && (c.hasLaggedBefore(entry) || lag >= r.computeAbandonedTime(entry))
+}
+
+func (c *Coordinator) hasLaggedBefore(entry *replica) bool {
+	return c.schedule.formerLaggingHosts[entry.index] == entry.host
 }
 
 func (c *Coordinator) estimateCopy(r *copyReview, entry *replica) (estimate copyEstimate, isKnown bool) {
@@ -219,8 +239,8 @@ func (c *Coordinator) reviewWriter(r *copyReview, writer string) (replacements [
 				changeSeconds = max(changeSeconds, estimate.changeBytes/estimate.bytesPerSecond)
 			}
 		case len(entry.formerHosts) < maxReplacementCount && (len(replacements) == 0 || replacements[0].entry.host == entry.host):
-			if !r.isSlowEnd(entry.host) {
-				estimate.changeBytes = 0 // One path says too little about the next cut.
+			if !r.isSlowEnd(entry.host) && !c.hasLaggedBefore(entry) {
+				estimate.changeBytes = 0 // One transfer says too little about the next cut.
 			}
 			otherBytes := progress.remainingBytes - estimate.remainingBytes
 			replaced := copyEstimate{remainingBytes: float64(entry.pending.SizeBytes) + otherBytes, changeBytes: estimate.changeBytes, bytesPerSecond: r.typicalRate}

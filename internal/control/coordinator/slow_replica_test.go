@@ -288,6 +288,16 @@ func TestStallThatIsShorterThanAWholeImageRedirectsNothing(t *testing.T) {
 	}
 }
 
+func TestPathThatLagsInTwoCutsIsReplacedInTheSecond(t *testing.T) {
+	s := newLinkScenario(t, "hosts=(a,b,c)")
+	s.changeShares, s.receiveFactors["replica-of-c"] = map[string]float64{"a": 0.4, "b": 0.4, "c": 0.4}, 4
+	for _, expected := range []string{"replica-of-c", "x"} {
+		if s.runCut(); s.holders[2] != expected {
+			t.Errorf("checkpoint %d has the copy on %s, expected %s", s.commitCount, s.holders[2], expected)
+		}
+	}
+}
+
 func TestSlowCopyIsRedirectedOnceAHostHasRoom(t *testing.T) {
 	s := newLinkScenario(t, "hosts=(a,b,c)")
 	s.receiveFactors["replica-of-c"], s.spareHosts = 10, nil
