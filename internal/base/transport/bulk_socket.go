@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readAheadSize fits the second-level cache, from which TLS then takes its records.
+// readAheadSize fits the second-level cache, from which the records are then opened.
 const readAheadSize = 128 << 10
 
 var readAheadBuffers = sync.Pool{New: func() any { return new([readAheadSize]byte) }}
@@ -39,34 +39,39 @@ func wrapErrno(operation string, errno syscall.Errno) error {
 	return &net.OpError{Op: operation, Net: "tcp", Err: os.NewSyscallError(operation, errno)}
 }
 
-func (s *bulkSocket) Read(data []byte) (int, error) {
-	if len(s.unread) == 0 {
+// peek returns the next length bytes, at most readAheadSize, and leaves them unread. They are valid until the next call.
+func (s *bulkSocket) peek(length int) ([]byte, error) {
+	for len(s.unread) < length {
 		if err := s.fillBuffer(); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
-	length := copy(data, s.unread)
+	return s.unread[:length], nil
+}
+
+func (s *bulkSocket) discard(length int) {
 	if s.unread = s.unread[length:]; len(s.unread) == 0 {
 		readAheadBuffers.Put(s.buffer)
 		s.buffer, s.unread = nil, nil
 	}
-	return length, nil
 }
 
+// fillBuffer adds at least one byte to unread, or fails.
 func (s *bulkSocket) fillBuffer() error {
+	var length int
 	var errno syscall.Errno
 	err := s.socket.Read(func(descriptor uintptr) (isDone bool) {
-		var length int
-		buffer := readAheadBuffers.Get().(*[readAheadSize]byte)
-		if length, errno = transferBytes(unix.SYS_READ, descriptor, buffer[:]); length > 0 {
-			s.buffer, s.unread = buffer, buffer[:length]
-		} else {
-			readAheadBuffers.Put(buffer)
+		if s.buffer == nil {
+			s.buffer = readAheadBuffers.Get().(*[readAheadSize]byte)
 		}
+		keptLength := copy(s.buffer[:], s.unread)
+		length, errno = transferBytes(unix.SYS_READ, descriptor, s.buffer[keptLength:])
+		s.unread = s.buffer[:keptLength+length]
+		s.discard(0)
 		return errno != unix.EAGAIN
 	})
 	switch {
-	case err != nil || len(s.unread) > 0:
+	case err != nil || length > 0:
 		return err
 	case errno != 0:
 		return wrapErrno("read", errno)
