@@ -42,11 +42,14 @@ func (c *collapseControl) suspend() {
 // DeferMemory implements worker.DirectMover.
 func (r *Rank) DeferMemory(keepsBase bool) (end func()) {
 	r.collapses.suspend()
-	end = r.group.host.Pacer.BeginPreemption()
+	endPreemption, endStarvation := r.group.host.Pacer.BeginPreemption(), r.group.host.Zones.BeginStarvation()
 	if machine := r.getMachine(); machine != nil {
 		machine.DeferMemory(keepsBase)
 	}
-	return end
+	return func() {
+		endStarvation()
+		endPreemption()
+	}
 }
 
 // FollowWrites implements worker.WriteFollower.

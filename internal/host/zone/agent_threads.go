@@ -21,6 +21,9 @@ const (
 	agentNice = -10
 	// minAgentProcessorCount keeps heartbeats from queueing behind checkpoint work in the Go scheduler.
 	minAgentProcessorCount = 4
+	// A thread that noise has preempted keeps its Go processor. With starvedProcessorFactor times as many, others
+	// use the time that noise leaves on the remaining CPUs (journal/cheaper-moves.md).
+	starvedProcessorFactor = 3
 )
 
 // agentThreads keeps the threads of this process off the CPUs of running ranks, except for service threads.
@@ -31,6 +34,8 @@ type agentThreads struct {
 
 	mu         sync.Mutex
 	isConfined bool
+	// starvationCount counts the calls of BeginStarvation that have not ended.
+	starvationCount int
 	// recentlyLent holds the CPUs of slots that have ended their lending since the last takeLentCPUs.
 	recentlyLent []int
 	// guestNice is the nice value that the process had before it raised its priority.
@@ -50,9 +55,31 @@ func (z *Zones) ConfineAgent() error {
 		return priorityErr
 	}
 	// An explicit value also stops the runtime from following the affinity mask.
-	runtime.GOMAXPROCS(max(len(toSet(z.config.CPUs)), minAgentProcessorCount))
+	a.applyProcessorCountLocked()
 	a.isConfined = true
 	return errors.Join(priorityErr, a.applyAffinityLocked())
+}
+
+func (a *agentThreads) applyProcessorCountLocked() {
+	count := max(len(toSet(a.zones.config.CPUs)), minAgentProcessorCount)
+	if a.starvationCount > 0 {
+		count *= starvedProcessorFactor
+	}
+	runtime.GOMAXPROCS(count)
+}
+
+// BeginStarvation prepares a confined agent for bulk work on CPUs that noise mostly takes, until the call of end.
+func (z *Zones) BeginStarvation() (end func()) {
+	a := &z.agent
+	addCount := func(change int) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.starvationCount += change; a.isConfined {
+			a.applyProcessorCountLocked()
+		}
+	}
+	addCount(+1)
+	return func() { addCount(-1) }
 }
 
 func (a *agentThreads) raisePriorityLocked() error {

@@ -11,6 +11,9 @@ const (
 	maxFrameInterval = time.Second
 	// maxChunkInterval bounds the wait within a frame, whose receiver times it.
 	maxChunkInterval = 250 * time.Millisecond
+	// During BeginPreemption, this host has too little CPU time for the scheduler to keep a fast link busy. So urgent frames
+	// bypass it on a path that carries minUnscheduledRate bytes a second, whose queue drains quickly (journal/cheaper-moves.md).
+	minUnscheduledRate = 400 * mebibyte
 )
 
 // Frame is a message that is sent in chunks. A nil Frame never waits.
@@ -44,6 +47,11 @@ func (p *Pacer) Admit(ctx context.Context, transfer *Transfer, address string, l
 	}
 	p.mu.Lock()
 	f := &Frame{pacer: p, transfer: transfer, path: p.getPathLocked(address), grants: make(chan grant, 1)}
+	if now := time.Now(); transfer.GetClass() == Urgent && p.preemptionCount > 0 && f.path.getUrgentBytes(now) >= minUnscheduledRate*urgentRateTime.Seconds() {
+		f.path.addUrgentBytes(now, length)
+		p.mu.Unlock()
+		return nil, nil
+	}
 	p.mu.Unlock()
 	var err error
 	f.firstGrant, err = f.waitForGrant(ctx, length)

@@ -177,6 +177,25 @@ func TestUrgentTransferFillsTheLinkWithABoundedQueue(t *testing.T) {
 	})
 }
 
+func TestUrgentFramesOfAStarvedHostBypassTheSchedulerOnlyOnAFastPath(t *testing.T) {
+	for bytesPerSecond, isScheduled := range map[int]bool{minUnscheduledRate / 2: true, 2 * minUnscheduledRate: false} {
+		synctest.Test(t, func(t *testing.T) {
+			pacer, transfer := NewPacer(Config{}), NewTransfer(Demand{Class: Urgent})
+			defer pacer.Close()
+			defer pacer.BeginPreemption()()
+			var frame *Frame
+			for range bytesPerSecond / mebibyte {
+				frame, _ = pacer.Admit(t.Context(), transfer, "destination", mebibyte)
+				frame.End()
+				time.Sleep(time.Second * mebibyte / time.Duration(bytesPerSecond))
+			}
+			if (frame != nil) != isScheduled {
+				t.Errorf("at %d bytes a second the last frame is %v, expected a scheduled one: %t", bytesPerSecond, frame, isScheduled)
+			}
+		})
+	}
+}
+
 func TestCapHoldsAfterTheDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := newTestLink(t, linkRate)
