@@ -42,7 +42,24 @@ A claim alone did not suffice for a lock on the data file. The descriptor was op
 SQLite reads under a shared lock before it locks for writing. A claim for every transaction would make readers take turns. So a transaction only asks whether another job has the claim, and waits if so.
 If it has read an older version after all, the lock for writing fails once, and SQLite begins again. WAL mode coordinates through shared memory, which SQLite itself supports only on one host.
 
-Appends of several jobs were already merged. A claim that waited for their publication would only have slowed them, so it ends at the unlock unless the job has read the file.
+Appends of several jobs were already merged, so at first their claim ended at the unlock unless the job had read the file. That was wrong: `test -s` reads nothing, and a consumer missed a producer's lines.
+Now every change counts. The holder asks twice a second whether anyone waits, until its next cut.
+
+## What a test of the first version found
+
+An independent test (model-labelled) found these within 20 minutes. Most have a Go test, and some a script in `test/regression/reports`.
+
+| Fault | Fix |
+|---|---|
+| The winner of a `mkdir` rolled back, and its replay found the directory that the loser had published | A restarted server asks for its claims beyond the checkpoint, and hides those directories |
+| A loser was `COMPLETED` before the directory existed | Its end waits for the winner's claim. The leader keeps that only in memory |
+| A resume reset the published sequence, and so revived ended claims | A claim has the job's requeue time |
+| The old name of a renamed, open file outlasted the claim | A publication with unwritten paths extends the claims of renames |
+| A holder without a slot and waiters with slots deadlocked | It loses the lock after 15 s. A restart with a lock that another job has is a conflict |
+| A reader waited for another job's open transaction, and failed | It proceeds after 1 s |
+| Each task created its own database | An empty file that an open has created moves to the published one too |
+| A queue that was emptied under a lock was not published | A synced version counts even if it is empty |
+| `test -d out \|\| mkdir -p out` was a conflict if `out` stayed empty | The mount recognizes `mkdir -p`. Other programs still get that false conflict |
 
 ## Without a leader
 
@@ -70,4 +87,5 @@ Six tasks with 120 claims by name and 144 updates under locks took 37 to 49 s an
 - A directory that follows a test and gets a file, such as a lock directory with a PID file, is detected only if the files conflict.
 - A `mkdir` without a leader is not detected if the winner's claim has ended before the leader answers. Nor is one beyond a job's 64 saved claims after a change of leader.
 - A job that keeps taking a lock directory keeps the others waiting until it pauses for a publication.
+- Linux keeps a lock on a directory from FUSE, so it has no claim. Nor is a file refreshed that was opened before the lock of another file. Both end as conflicts.
 - None of this has run on NFS.

@@ -4,6 +4,9 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
@@ -19,6 +22,8 @@ const (
 	maxClaimCount = 1 << 20
 	// minSweptClaimCount spares a small table any sweep.
 	minSweptClaimCount = 1 << 10
+	// unplacedLockTimeout is how long a job that waits for hosts keeps its locks. Those who wait for them may have its slots.
+	unplacedLockTimeout = 15 * time.Second
 )
 
 type claimKey struct {
@@ -36,18 +41,21 @@ type claim struct {
 // claimTable may have claims that have ended. The zero value has not been loaded from the records.
 type claimTable struct {
 	byKey map[claimKey]*claim
-	// sweptCount is the size of byKey after its last sweep.
+	// sweptCount is the size of both maps after their last sweep.
 	sweptCount int
+	// lostNames has, for each job, the newest claim of a name that each other job has won from it.
+	lostNames map[*job]map[*job]*claim
 }
 
 // isClaimLive is false for a lock that a restarted job has not renewed, once its checkpoint is published.
 func (s *jobSet) isClaimLive(j *job, saved *statepb.SavedClaim) bool {
 	isRolledBack := saved.GetLockIncarnation() != 0 && saved.GetLockIncarnation() != j.GetIncarnation() && j.GetState() == stateRunning && !j.NeedsPublication()
-	return s.jobsByID[j.GetId()] == j && !j.hasRunEnded() && saved.GetSequence() > j.GetPublication().GetSequence() && !isRolledBack
+	isPublished := saved.GetSequence() <= j.GetPublication().GetSequence() || saved.GetSequence() != math.MaxUint64 && !proto.Equal(saved.GetRequeueTime(), j.GetRequeueTime())
+	return s.jobsByID[j.GetId()] == j && !j.hasRunEnded() && !isPublished && !isRolledBack
 }
 
-// findClaim returns the live claim with key of any job of the owner of j, or nil.
-func (s *jobSet) findClaim(j *job, key uint64) *claim {
+// loadClaims returns the table, which shares the saved claims with the records.
+func (s *jobSet) loadClaims() map[claimKey]*claim {
 	if s.claims.byKey == nil {
 		s.claims.byKey = map[claimKey]*claim{}
 		for _, holder := range s.jobs {
@@ -58,10 +66,53 @@ func (s *jobSet) findClaim(j *job, key uint64) *claim {
 			}
 		}
 	}
-	if found := s.claims.byKey[claimKey{j.GetOwner().GetName(), key}]; found != nil && s.isClaimLive(found.holder, found.SavedClaim) {
+	return s.claims.byKey
+}
+
+// extendRenameClaims precedes the recording of a publication up to sequence that may have left the old name of a renamed file.
+func (s *jobSet) extendRenameClaims(j *job, sequence uint64) {
+	for _, other := range s.loadClaims() {
+		if other.holder == j && other.GetIsRename() && s.isClaimLive(j, other.SavedClaim) {
+			other.Sequence = max(other.GetSequence(), sequence+1)
+		}
+	}
+}
+
+// findClaim returns the live claim with key of any job of the owner of j, or nil.
+func (c *Core) findClaim(j *job, key uint64) *claim {
+	if found := c.loadClaims()[claimKey{j.GetOwner().GetName(), key}]; found != nil && c.isClaimLive(found.holder, found.SavedClaim) && !c.isLockForfeit(found) {
 		return found
 	}
 	return nil
+}
+
+func (c *Core) isLockForfeit(held *claim) bool {
+	j := held.holder
+	isWaiting := !j.isPlaced() && !j.GetState().IsFinal() && j.GetState() != stateSuspended
+	return held.GetLockIncarnation() != 0 && isWaiting && c.uptime-j.waitingSince > unplacedLockTimeout && !j.NeedsPublication()
+}
+
+// recordLostName follows the denial of won to j.
+func (t *claimTable) recordLostName(j *job, won *claim) {
+	if t.lostNames == nil {
+		t.lostNames = map[*job]map[*job]*claim{}
+	}
+	if t.lostNames[j] == nil {
+		t.lostNames[j] = map[*job]*claim{}
+	}
+	if previous := t.lostNames[j][won.holder]; previous == nil || previous.GetSequence() < won.GetSequence() {
+		t.lostNames[j][won.holder] = won
+	}
+}
+
+// awaitsOtherJob reports whether j has seen a directory that only another job's publication will create.
+func (s *jobSet) awaitsOtherJob(j *job) bool {
+	for _, won := range s.claims.lostNames[j] {
+		if s.isClaimLive(won.holder, won.SavedClaim) {
+			return true
+		}
+	}
+	return false
 }
 
 // answerClaimCall returns nil if call is neither a claim nor a query of claims.
@@ -70,6 +121,8 @@ func (c *Core) answerClaimCall(j *job, call *gangpb.JobCall) *gangpb.ClaimResult
 		return c.requestClaim(j, request)
 	} else if call.GetQueryClaims() == nil {
 		return nil
+	} else if len(call.GetQueryClaims().GetKeys()) == 0 {
+		return c.describeOwnClaims(j)
 	}
 	return &gangpb.ClaimResult{DeniedKeys: slices.DeleteFunc(slices.Clone(call.GetQueryClaims().GetKeys()), func(key uint64) bool {
 		found := c.findClaim(j, key)
@@ -77,8 +130,22 @@ func (c *Core) answerClaimCall(j *job, call *gangpb.JobCall) *gangpb.ClaimResult
 	})}
 }
 
+func (c *Core) describeOwnClaims(j *job) *gangpb.ClaimResult {
+	result := &gangpb.ClaimResult{}
+	for _, saved := range j.record.GetClaims() {
+		switch found := c.findClaim(j, saved.GetKey()); {
+		case found == nil || found.holder != j:
+		case found.GetLockIncarnation() == 0:
+			result.OwnClaims = append(result.OwnClaims, &gangpb.Claim{Key: found.GetKey(), Sequence: found.GetSequence()})
+		case found.isContended:
+			result.IsContended = true
+		}
+	}
+	return result
+}
+
 func (c *Core) requestClaim(j *job, request *gangpb.Claim) *gangpb.ClaimResult {
-	granted := &claim{SavedClaim: &statepb.SavedClaim{Key: request.GetKey(), Sequence: request.GetSequence()}, holder: j}
+	granted := &claim{SavedClaim: &statepb.SavedClaim{Key: request.GetKey(), Sequence: request.GetSequence(), IsRename: request.GetIsRename(), RequeueTime: j.GetRequeueTime()}, holder: j}
 	if request.GetIsLock() {
 		granted.LockIncarnation = j.GetIncarnation()
 	}
@@ -86,7 +153,9 @@ func (c *Core) requestClaim(j *job, request *gangpb.Claim) *gangpb.ClaimResult {
 		denial := &gangpb.ClaimResult{DeniedKeys: []uint64{request.GetKey()}, IsEnding: existing.GetSequence() != math.MaxUint64 || existing.holder.GetState().IsFinal()}
 		switch granted.isContended = existing.isContended; {
 		case existing.holder != j:
-			existing.isContended = true
+			if existing.isContended = true; !request.GetIsLock() && !request.GetIsRename() {
+				c.claims.recordLostName(j, existing)
+			}
 			return denial
 		case !request.GetIsLock():
 			granted.Sequence = max(granted.GetSequence(), existing.GetSequence())
@@ -101,9 +170,10 @@ func (c *Core) requestClaim(j *job, request *gangpb.Claim) *gangpb.ClaimResult {
 
 func (c *Core) storeClaim(granted *claim) {
 	j, table := granted.holder, &c.claims
-	if len(table.byKey) >= max(minSweptClaimCount, 2*table.sweptCount) {
+	if len(table.byKey)+len(table.lostNames) >= max(minSweptClaimCount, 2*table.sweptCount) {
 		maps.DeleteFunc(table.byKey, func(_ claimKey, other *claim) bool { return !c.isClaimLive(other.holder, other.SavedClaim) })
-		table.sweptCount = min(len(table.byKey), maxClaimCount)
+		maps.DeleteFunc(table.lostNames, func(loser *job, _ map[*job]*claim) bool { return !c.awaitsOtherJob(loser) })
+		table.sweptCount = len(table.byKey) + len(table.lostNames)
 	}
 	if key := (claimKey{j.GetOwner().GetName(), granted.GetKey()}); len(table.byKey) < maxClaimCount || table.byKey[key] != nil {
 		table.byKey[key] = granted

@@ -60,3 +60,34 @@ func TestClaimOfALockGoesToAWaiterAndEndsWithARestart(t *testing.T) {
 	h.check(h.reportStarted(h.getJob(holder.GetId())))
 	h.expectClaim(waiter, other, true)
 }
+
+func TestClaimOfARenameOutlastsAPartialPublicationAndNoneOutlastsAResume(t *testing.T) {
+	h := newHarness(t, 3)
+	holder, waiter := h.run(newPublishingSpec()), h.run(newSpec(1))
+	rename := &gangpb.Claim{Key: 1, Sequence: 7, IsRename: true}
+	h.expectClaim(holder, rename, true)
+	call, _ := h.expectDelivery(1, 0)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 9, UnwrittenPaths: [][]byte{[]byte("item")}}})
+	h.failOver()
+	h.advance(time.Second)
+	h.expectClaim(waiter, rename, false)
+	h.commitOutput(holder, failure)
+	call, _ = h.expectDelivery(2, 9)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{}})
+	h.check(h.core.ResumeJob(admin, holder.GetId()))
+	h.expectClaim(waiter, rename, true)
+}
+
+func TestLoserOfAMkdirEndsOnceTheWinnerHasPublishedIt(t *testing.T) {
+	h := newHarness(t, 3)
+	winner, loser := h.run(newPublishingSpec()), h.run(newSpec(1))
+	h.expectClaim(winner, &gangpb.Claim{Key: 1, Sequence: 7}, true)
+	h.expectClaim(loser, &gangpb.Claim{Key: 1, Sequence: 2}, false)
+	h.commitOutput(loser, success)
+	wasCompleting := h.getSummary(loser).GetIsCompleting()
+	call, _ := h.expectDelivery(1, 0)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 7}})
+	if isCompleting := h.getSummary(loser).GetIsCompleting(); !wasCompleting || isCompleting {
+		t.Errorf("the loser is completing before the publication: %t, and after it: %t; expected only the first", wasCompleting, isCompleting)
+	}
+}

@@ -4,7 +4,9 @@ package leader
 // the limits of arrays and the reported states all use this definition.
 
 // hasEnded reports that for the job whose newest run is j.
-func (s *jobSet) hasEnded(j *job) bool { return j.hasRunEnded() && s.havePreviousRunsEnded(j) }
+func (s *jobSet) hasEnded(j *job) bool {
+	return j.hasRunEnded() && s.havePreviousRunsEnded(j) && !s.awaitsOtherJob(j)
+}
 
 // havePreviousRunsEnded matters for a run that was canceled while the one that it replaces was still ending.
 func (s *jobSet) havePreviousRunsEnded(j *job) bool {

@@ -29,13 +29,22 @@ func (a leaderArbiter) callLeader(ctx context.Context, call *gangpb.JobCall) (re
 }
 
 func (a leaderArbiter) RequestClaim(ctx context.Context, claim jobfs.Claim) (jobfs.ClaimResult, error) {
-	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Claim{Claim: &gangpb.Claim{Key: claim.Key, Sequence: claim.Sequence, IsLock: claim.IsLock}}})
+	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Claim{Claim: &gangpb.Claim{Key: claim.Key, Sequence: claim.Sequence, IsLock: claim.IsLock, IsRename: claim.IsRename}}})
 	return jobfs.ClaimResult{IsDenied: len(result.GetDeniedKeys()) > 0, IsEnding: result.GetIsEnding(), IsContended: result.GetIsContended()}, err
 }
 
 func (a leaderArbiter) ListClaimedKeys(ctx context.Context, keys []uint64) ([]uint64, error) {
 	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_QueryClaims{QueryClaims: &gangpb.ClaimQuery{Keys: keys}}})
 	return result.GetDeniedKeys(), err
+}
+
+func (a leaderArbiter) DescribeOwnClaims(ctx context.Context) (own jobfs.OwnClaims, err error) {
+	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_QueryClaims{QueryClaims: &gangpb.ClaimQuery{}}})
+	for _, claim := range result.GetOwnClaims() {
+		own.Names = append(own.Names, jobfs.Claim{Key: claim.GetKey(), Sequence: claim.GetSequence()})
+	}
+	own.IsLockAwaited = result.GetIsContended()
+	return own, err
 }
 
 func (a leaderArbiter) RequestCut() { wake(a.job.reportDue) }

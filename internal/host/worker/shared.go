@@ -94,6 +94,7 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		OnFatal:            j.recordFatalFailure,
 		PublishedPaths:     GetPublishedPaths(description.Spec),
 		Arbiter:            j.newArbiter(),
+		IsRestarted:        description.Incarnation > 1,
 		TracksCloses:       description.MayPublish(),
 	})
 	image.WaitForSources()

@@ -352,12 +352,12 @@ func TestFilesKeepTheirGroupsAlongAChain(t *testing.T) {
 }
 
 func TestOverlayUndoesWhatAnEarlierTransferLeftInTheUpload(t *testing.T) {
-	directory := jobfs.CreateFiles(t.TempDir(), map[string]string{"forcing": "input", "queue/task": "task"})
-	model, mount := runAfter(t, directory, "mkdir work; printf 1 >work/tile; printf 1 | tee preliminary edited copied forcing; mv queue taken")
+	directory := jobfs.CreateFiles(t.TempDir(), map[string]string{"forcing": "input", "queue/task": "task", "tools/plot": "plot"})
+	model, mount := runAfter(t, directory, "chmod 700 tools tools/plot; mkdir work; printf 1 >work/tile; printf 1 | tee preliminary edited copied forcing; mv queue taken")
 	early, _ := runAfter(t, directory, "true")
 	model.ApplyOutput(directory)
 	jobfs.RunOnHost(directory, "printf user >edited; touch -d @1 edited; cp -p copied copy")
-	model.RunScript(t, mount, "printf 22 >preliminary")
+	model.RunScript(t, mount, "printf 22 >preliminary; chmod 755 tools; chmod 644 tools/plot")
 	model.RunScript(t, mount, "rm -r work preliminary edited copied forcing; mv taken done")
 	// The middle job of a chain was uploaded before the transfer.
 	writer := sparsetest.NewWriter(nil)
@@ -365,7 +365,10 @@ func TestOverlayUndoesWhatAnEarlierTransferLeftInTheUpload(t *testing.T) {
 	early.Image = writer.Finish()
 	for _, predecessor := range []*jobfs.TestJob{model, early} {
 		_, mount := runAfter(t, directory, "true", getOverlay(predecessor, ""))
-		jobfs.ExpectTree(t, mount.Config.Path, map[string]string{"edited": `644 "user"`, "copy": `644 "1"`, "done": "directory 755", "done/task": `644 "task"`})
+		jobfs.ExpectTree(t, mount.Config.Path, map[string]string{
+			"edited": `644 "user"`, "copy": `644 "1"`, "done": "directory 755", "done/task": `644 "task"`,
+			"tools": "directory 755", "tools/plot": `644 "plot"`,
+		})
 	}
 }
 
@@ -395,4 +398,8 @@ func TestOverlayFillsAnOutputDirectoryInTheWorkingDirectory(t *testing.T) {
 		_, mount := runAfter(t, directory, "true", overlay)
 		jobfs.ExpectEqual(t, "the level in both directories", mount.ReadText("level")+mount.ReadText(outputDirectory+"/level"), "newnew")
 	}
+	overlay := getOverlay(model, "")
+	overlay.OutputDirectory, overlay.PrecedesUpload = filepath.Join(directory, "results"), true
+	_, mount := runAfter(t, directory, "true", overlay)
+	jobfs.ExpectEqual(t, "the level that was uploaded after the output", mount.ReadText("results/level"), "old")
 }

@@ -153,7 +153,7 @@ func (j *TestJob) StartServer() {
 		readLaterOutput = func(read func(sparse.Reader) error) error { return read(j.LaterOutput) }
 	}
 	j.server = Must(NewServer(context.Background(), ServerConfig{
-		Base: newTestBaseReader(), ReadLaterOutput: readLaterOutput, EarlierPublication: j.earlierPublication, PublishedPaths: j.publishedPaths, Arbiter: j.arbiter,
+		Base: newTestBaseReader(), ReadLaterOutput: readLaterOutput, EarlierPublication: j.earlierPublication, PublishedPaths: j.publishedPaths, Arbiter: j.arbiter, IsRestarted: true,
 		Image: j.Image, ScratchDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
 		OnFailure: func(err error) { j.failures <- err }, OnFatal: func(err error) { j.fatalErrors <- err },
 	}))

@@ -28,6 +28,7 @@ type testArbiter struct {
 	*testClaims
 	published   uint64
 	denialCount int
+	isAwaited   bool
 }
 
 func (a *testArbiter) isClaimedByOther(key uint64) bool {
@@ -41,7 +42,7 @@ func (a *testArbiter) RequestClaim(_ context.Context, claim Claim) (ClaimResult,
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.isClaimedByOther(claim.Key) {
-		a.denialCount++
+		a.denialCount, a.holders[claim.Key].isAwaited = a.denialCount+1, true
 		return ClaimResult{IsDenied: true, IsEnding: a.sequences[claim.Key] != HeldSequence}, nil
 	}
 	a.holders[claim.Key], a.sequences[claim.Key] = a, claim.Sequence
@@ -52,6 +53,18 @@ func (a *testArbiter) ListClaimedKeys(_ context.Context, keys []uint64) ([]uint6
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(keys), func(key uint64) bool { return !a.isClaimedByOther(key) }), nil
+}
+
+func (a *testArbiter) DescribeOwnClaims(context.Context) (own OwnClaims, _ error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for key, holder := range a.holders {
+		if holder == a && a.sequences[key] > a.published {
+			own.Names = append(own.Names, Claim{Key: key, Sequence: a.sequences[key]})
+		}
+	}
+	own.IsLockAwaited = a.isAwaited
+	return own, nil
 }
 
 func (a *testArbiter) RequestCut() {}
@@ -120,7 +133,7 @@ func TestLockDirectoryIsFreeOnceWhatItGuardedIsPublished(t *testing.T) {
 func TestMkdirAfterATestSucceedsAndIsAConflictOnlyIfTheDirectoryStaysEmpty(t *testing.T) {
 	m := startSharedModel(t, 0, "true")
 	for _, j := range m.jobs {
-		j.mount.RunScript(t, "for name in results claim; do test -d $name || mkdir $name; done; touch results/"+j.name)
+		j.mount.RunScript(t, "for name in results claim; do test -d $name || mkdir $name; done; test -d unused || mkdir -p unused; touch results/"+j.name)
 	}
 	for _, j := range m.jobs {
 		m.publish(j, true)
@@ -171,14 +184,47 @@ func TestLockWaitsForThePreviousHoldersPublicationAndMovesTheDescriptor(t *testi
 	ExpectEqual(t, "the warnings and the directory", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "ls; cat count"), "count 4")
 }
 
-func TestAppendUnderALockDelaysNoOtherJob(t *testing.T) {
+func TestJobThatWaitsForAnEndedLockBringsTheHoldersCutForward(t *testing.T) {
 	m := startSharedModel(t, 0, "touch lock ledger")
+	holder, waiter := m.jobs[0], m.jobs[1]
+	holder.mount.RunScript(t, "flock lock sh -c 'echo line >>ledger'")
+	holder.waitForLockClaims(t)
+	ExpectEqual(t, "the demand without a waiter", holder.server.GetPublicationDemand(), DemandChanged)
+	waitUntil(t, "the holder's cut is awaited", func() bool {
+		waiter.mount.RunScript(t, "! flock -w 0.1 lock true")
+		return holder.server.GetPublicationDemand() == DemandAwaited
+	})
+}
+
+func TestLockedFileMayBeNewOrEmptied(t *testing.T) {
+	m := startSharedModel(t, 0, "true")
+	var descriptors []int
 	for _, j := range m.jobs {
-		j.mount.RunScript(t, "flock lock sh -c 'echo line >>ledger'")
+		descriptors = append(descriptors, j.mount.open("queue", unix.O_RDWR|unix.O_CREAT))
+		defer unix.Close(descriptors[len(descriptors)-1])
 	}
-	m.jobs[0].mount.RunScript(t, "flock lock sh -c 'grep -q other ledger || echo other >>ledger'")
-	m.jobs[0].waitForLockClaims(t)
-	m.jobs[1].mount.RunScript(t, "! flock -w 0.1 lock true")
+	contents := []string{"", "item", "", "next"}
+	for round := range len(contents) - 1 {
+		holder, descriptor := m.jobs[round%2], descriptors[round%2]
+		Check(unix.Flock(descriptor, unix.LOCK_EX))
+		ExpectEqual(t, "the queue", string(Must(readDescriptor(descriptor))), contents[round])
+		Check(unix.Ftruncate(descriptor, 0))
+		Must(unix.Pwrite(descriptor, []byte(contents[round+1]), 0))
+		Check(unix.Flock(descriptor, unix.LOCK_UN))
+		holder.waitForLockClaims(t)
+		m.publish(holder, false)
+	}
+	ExpectEqual(t, "the warnings", strings.Join(m.warnings, "; "), "")
+}
+
+func TestReplayWinsAMkdirAgainThatTheLoserHasPublished(t *testing.T) {
+	m := startSharedModel(t, 0, "true")
+	winner, loser := m.jobs[0], m.jobs[1]
+	winner.mount.RunScript(t, "mkdir results")
+	loser.mount.RunScript(t, "! mkdir results; touch results/loser")
+	m.publish(loser, false)
+	winner.restart()
+	ExpectEqual(t, "the replay's output", winner.mount.RunScript(t, "mkdir results; ls results"), "loser")
 }
 
 func TestSQLiteTransactionThatHasReadAnOlderVersionBeginsAgain(t *testing.T) {
@@ -219,5 +265,38 @@ func TestReplacingADatabaseThatTheHostIsUsingIsAConflict(t *testing.T) {
 	ExpectEqual(t, "the directory", runInDirectory(t, m.base, "grep '' *"), "held.db:new held.db.replaced:old locked:new")
 	if len(m.warnings) != 1 || !dirformat.IsConflict(m.warnings[0]) || !strings.Contains(m.warnings[0], "SQLite") {
 		t.Errorf("the warnings are %q, expected a conflict for the database", m.warnings)
+	}
+}
+
+func TestOpenWriteTransactionExcludesNoReaderOfAnotherJob(t *testing.T) {
+	m := startSharedModel(t, 0, "printf old >db")
+	for index, lock := range []unix.Flock_t{{Type: unix.F_WRLCK, Start: sqliteReservedByte, Len: 1}, {Type: unix.F_RDLCK, Start: sqlitePendingByte, Len: 1}} {
+		descriptor := m.jobs[index].mount.open("db", unix.O_RDWR)
+		defer unix.Close(descriptor)
+		Check(unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &lock))
+	}
+}
+
+func TestRestartWithALockThatAnotherJobHasTakenIsAConflict(t *testing.T) {
+	m := startSharedModel(t, 0, "touch lock")
+	restarted, other := m.jobs[0], m.jobs[1]
+	for _, j := range m.jobs {
+		descriptor := j.mount.open("lock", unix.O_RDONLY)
+		Check(unix.Flock(descriptor, unix.LOCK_EX))
+		if j == other {
+			defer unix.Close(descriptor)
+			break
+		}
+		j.Checkpoint(j.mount)
+		Check(unix.Close(descriptor))
+		j.waitForLockClaims(t)
+	}
+	restarted.restart()
+	waitUntil(t, "the lock is contested", func() bool {
+		return inspectServer(restarted.TestJob, func(s *Server) bool { return len(s.tree.contestedDirectories) > 0 })
+	})
+	m.publish(restarted, true)
+	if len(m.warnings) != 1 || !dirformat.IsConflict(m.warnings[0]) || !strings.Contains(m.warnings[0], `/lock"`) {
+		t.Errorf("the warnings are %q, expected a conflict for the lock", m.warnings)
 	}
 }

@@ -81,7 +81,7 @@ func listPlannedEntries(current *Tree, entries []*jobfspb.Entry) []*plannedEntry
 // hasClosedVersion is false for a file that is open for writing, unless it was closed with some data before.
 func (e *plannedEntry) hasClosedVersion() bool {
 	state := e.node.closeState
-	return !state.isOpen || state.sequence > 0 && state.closedSize > 0 || state.changeSequence == 0
+	return !state.isOpen || state.sequence > 0 && !state.isProvisional() || state.changeSequence == 0
 }
 
 func (e *plannedEntry) isOverwritten() bool {
@@ -161,6 +161,12 @@ func (p *Publication) deferEntries(planned []*plannedEntry, published uint64, cu
 	}
 	isAwaited := blocking != nil && (max(lastClosed, current.claimSequence) >= blockedSequence || current.allPathsSequence > 0)
 	if blocking == nil || isAwaited && p.PublishesOpenFiles {
+		for _, e := range planned {
+			// Without its journal, a database in the middle of a transaction is corrupt. The end of that completes it again.
+			if e.isNew && e.isOverwritten() && current.transactionFiles[e.node] {
+				e.isNew, e.isPending = false, true
+			}
+		}
 		return
 	}
 	if p.Result.Sequence = blockedSequence - 1; isAwaited {

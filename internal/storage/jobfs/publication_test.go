@@ -379,3 +379,16 @@ func TestRestartedJobRefusesAFileOfPutThatItHasReceived(t *testing.T) {
 	ExpectEqual(t, "the repetition of the saved file", putFile(7), error(unix.EALREADY))
 	ExpectEqual(t, "the repetition of the rolled-back file", putFile(8), nil)
 }
+
+func TestDatabaseIsNeverPublishedInsideATransaction(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	database := j.openAndWrite("gauges.db", unix.O_CREAT, "committed")
+	defer unix.Close(database)
+	Check(unix.Fsync(database))
+	j.mounts[0].WriteText("product", "")
+	Check(unix.FcntlFlock(uintptr(database), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: dirformat.SQLitePendingByte, Len: 512}))
+	Must(unix.Pwrite(database, []byte("un"), 0))
+	ExpectEqual(t, "the files that are published after the wait", j.publish(Publication{PublishesOpenFiles: true}), "product")
+	Check(unix.Fsync(database))
+	j.expectPublished("gauges.db")
+}

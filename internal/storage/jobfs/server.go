@@ -44,6 +44,8 @@ type ServerConfig struct {
 	TracksCloses   bool
 	// Arbiter, if set, lets only one job win a mkdir, a rename or a lock in the published paths of a live base.
 	Arbiter Arbiter
+	// IsRestarted means that an earlier incarnation may have left claims.
+	IsRestarted bool
 	// AdmitWrite, if set, may refuse a write to that file, which is then a storage error.
 	AdmitWrite diskspace.AdmitFunc
 	Logger     *slog.Logger
@@ -166,8 +168,8 @@ func (s *Server) continueFrom(ctx context.Context, image sparse.Reader, saved *j
 		return err
 	}
 	s.restorePublication()
-	if s.config.Arbiter != nil && s.tree.HasLiveBase {
-		s.restorePlaceholders()
+	if s.config.Arbiter != nil && s.tree.HasLiveBase && !s.config.PublishedPaths.IsEmpty() {
+		s.restoreNameClaims(ctx)
 		s.restoreLockClaims()
 	}
 	return nil

@@ -142,6 +142,7 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 		if result.isDone, result.entries, result.disprovedWhiteouts, result.err = true, entries, whiteouts, err; err == nil {
 			result.status = statuses[0]
 			result.applyLostNames(truePath, lostNames)
+			s.hideRolledBackDirectories(query.node, truePath, result)
 		}
 		s.finishBaseTask(c)
 	}()

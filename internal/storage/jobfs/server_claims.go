@@ -24,8 +24,15 @@ const (
 
 // Claim is gangpb.Claim.
 type Claim struct {
-	Key, Sequence uint64
-	IsLock        bool
+	Key, Sequence    uint64
+	IsLock, IsRename bool
+}
+
+// OwnClaims describes a job's claims.
+type OwnClaims struct {
+	Names []Claim
+	// IsLockAwaited means that another job waits for one of a lock.
+	IsLockAwaited bool
 }
 
 // ClaimResult is gangpb.ClaimResult for one key.
@@ -36,6 +43,7 @@ type Arbiter interface {
 	RequestClaim(ctx context.Context, claim Claim) (ClaimResult, error)
 	// ListClaimedKeys returns those of keys that other jobs have claimed.
 	ListClaimedKeys(ctx context.Context, keys []uint64) ([]uint64, error)
+	DescribeOwnClaims(ctx context.Context) (OwnClaims, error)
 	// RequestCut says that GetPublicationDemand has risen.
 	RequestCut()
 }
@@ -63,6 +71,11 @@ type claimState struct {
 	guardedChangeCount uint64
 	// lockEndTime is when a claim of a lock last ended.
 	lockEndTime time.Time
+	// watchedSequence is that of the newest such claim. isWatching is set while watchEndingLocks runs.
+	watchedSequence uint64
+	isWatching      bool
+	// rolledBackNames has, by key, the sequences of the claims of operations that the job has yet to repeat.
+	rolledBackNames map[uint64]uint64
 }
 
 // findClaimedPath returns the true path of name in directory, or "" if the job's changes of it need no claim.

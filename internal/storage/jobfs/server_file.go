@@ -224,6 +224,7 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 		}
 	}
 	if change.Mode != nil {
+		s.tree.recordFormerMode(node)
 		node.Mode = node.Mode&unix.S_IFMT | *change.Mode&^unix.S_IFMT
 	}
 	if change.GroupId != nil {

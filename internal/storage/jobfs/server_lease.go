@@ -43,9 +43,9 @@ type sharingState struct {
 
 	locks       []heldLock
 	lockWaiters []*call
-	// lockClaim may be nil. unclaimedTime is when no other job last had a claim for the file.
-	lockClaim     *lockClaim
-	unclaimedTime time.Time
+	// lockClaim may be nil. Until queryExpiry, a transaction of SQLite does not ask for another job's claim.
+	lockClaim   *lockClaim
+	queryExpiry time.Time
 
 	// pipeUses is set for a named pipe, by rank.
 	pipeUses map[uint32]pipeUse

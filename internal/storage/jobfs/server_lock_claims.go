@@ -26,8 +26,14 @@ const (
 	// A call that does not wait for a lock still waits that long for another job to release it, because a claim outlasts its lock.
 	busyTimeout       = 2 * minClaimDuration
 	sqliteBusyTimeout = time.Minute
-	minClaimPollDelay = 10 * time.Millisecond
-	maxClaimPollDelay = 250 * time.Millisecond
+	// A transaction waits for another job's open one for sqliteReadTimeout, and then none does for sqliteReadPeriod.
+	sqliteReadTimeout = time.Second
+	sqliteReadPeriod  = 10 * time.Second
+	// restoredLockTimeout lets another job finish with a lock that this one has in its checkpoint.
+	restoredLockTimeout = 2 * time.Second
+	minClaimPollDelay   = 10 * time.Millisecond
+	maxClaimPollDelay   = 250 * time.Millisecond
+	waiterPollPeriod    = 500 * time.Millisecond
 )
 
 // lockClaim exists while the job has, awaits or is ending the claim for a path.
@@ -113,7 +119,7 @@ func (s *Server) claimLock(c *call, requested heldLock) error {
 	}
 	// SQLite reads before it locks for writing. So if another job writes, it waits now, and finds the claim still there.
 	if !requested.needsClaim() && !s.claims.locks[claimLock.computeKey(truePath)].getIsGranted() && !c.lock.hasOtherClaim {
-		if c.lock.mayProceed = c.lock.hasQueried || s.isArbiterUnreachable() || time.Since(sharing.unclaimedTime) < claimQueryLifetime; c.lock.mayProceed {
+		if c.lock.mayProceed = c.lock.hasQueried || s.isArbiterUnreachable() || time.Now().Before(sharing.queryExpiry); c.lock.mayProceed {
 			return nil
 		}
 		return s.queryLockClaim(c, truePath)
@@ -129,6 +135,11 @@ func (s *Server) claimLock(c *call, requested heldLock) error {
 	timeout := busyTimeout
 	if requested.isSQLiteLock() {
 		timeout = sqliteBusyTimeout
+	}
+	// A write transaction excludes no reader, and this one may not write.
+	if claim.isBusy && !requested.needsClaim() && time.Since(c.lock.waitTime) > sqliteReadTimeout {
+		c.lock.mayProceed, sharing.queryExpiry = true, time.Now().Add(sqliteReadPeriod)
+		return nil
 	}
 	if claim.isBusy && !c.request.GetSetLock().Wait && time.Since(c.lock.waitTime) > timeout {
 		return wire.GuestError(unix.EAGAIN)
@@ -148,7 +159,7 @@ func (s *Server) queryLockClaim(c *call, truePath string) error {
 		claimedKeys, _ = s.config.Arbiter.ListClaimedKeys(s.ctx, []uint64{claimLock.computeKey(truePath)}) // An error means that the incarnation has ended.
 	}, func(bool) {
 		if c.lock.hasOtherClaim = len(claimedKeys) > 0; !c.lock.hasOtherClaim {
-			node.sharing.unclaimedTime = startTime
+			node.sharing.queryExpiry = startTime.Add(claimQueryLifetime)
 		}
 	})
 }
@@ -187,18 +198,23 @@ func (s *Server) runLockClaim(key uint64, claim *lockClaim) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	changeCount := s.claims.guardedChangeCount
+	isRestored, startTime := claim.isUsed() && !s.isArbiterUnreachable(), time.Now()
 	if claim.isUsed() {
 		changeCount-- // The changes under a restored lock are unknown.
 	}
 	for delay := minClaimPollDelay; s.ctx.Err() == nil && (claim.hasWaiters() || claim.isUsed()); {
 		if result := s.requestLockClaim(claim, Claim{Key: key, Sequence: HeldSequence, IsLock: true}); result.IsDenied {
-			claim.isBusy = !result.IsEnding
+			if claim.isBusy = !result.IsEnding; isRestored && claim.isBusy && time.Since(startTime) > restoredLockTimeout {
+				s.tree.addContestedLock(claim.truePath)
+				isRestored = false
+			}
 			s.resumeLockWaiters(claim)
 			claim.isBusy = false
 			s.sleepUnlocked(delay/2 + rand.N(delay))
 			delay = min(2*delay, maxClaimPollDelay)
 			continue
 		}
+		isRestored = false
 		s.holdLockClaim(claim)
 		if changeCount != s.claims.guardedChangeCount {
 			s.requirePublication(s.tree.takeSequence())
@@ -208,6 +224,10 @@ func (s *Server) runLockClaim(key uint64, claim *lockClaim) {
 			ending.Sequence = 0 // After a resume, the arbiter's sequence is behind.
 		}
 		changeCount, delay, s.claims.lockEndTime = s.claims.guardedChangeCount, minClaimPollDelay, time.Now()
+		if s.claims.watchedSequence = max(s.claims.watchedSequence, ending.Sequence); ending.Sequence > 0 && !s.claims.isWatching {
+			s.claims.isWatching = true
+			go s.watchEndingLocks()
+		}
 		s.requestLockClaim(claim, ending)
 	}
 	delete(s.claims.locks, key)
@@ -218,7 +238,7 @@ func (s *Server) runLockClaim(key uint64, claim *lockClaim) {
 	}
 }
 
-// requestLockClaim releases the lock meanwhile. A claim that keeps another job waiting gets its cut at once.
+// requestLockClaim releases the lock meanwhile.
 func (s *Server) requestLockClaim(claim *lockClaim, request Claim) (result ClaimResult) {
 	s.callArbiter(func() {
 		// An error means that the incarnation has ended.
@@ -226,11 +246,35 @@ func (s *Server) requestLockClaim(claim *lockClaim, request Claim) (result Claim
 			_ = s.config.Base.Revalidate(s.ctx, "/", claim.truePath) // The examination reports an error.
 		}
 	}, func() { s.resumeLockWaiters(claim) })
-	if p := &s.publication; result.IsContended && p.awaited < s.tree.claimSequence {
-		p.awaited = s.tree.claimSequence
-		s.config.Arbiter.RequestCut()
+	if result.IsContended {
+		s.awaitEndingLocks()
 	}
 	return result
+}
+
+// watchEndingLocks asks for waiters until a cut has been requested or taken for the claims that are ending.
+func (s *Server) watchEndingLocks() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for p := &s.publication; ; {
+		if s.sleepUnlocked(waiterPollPeriod); s.ctx.Err() != nil || s.claims.watchedSequence <= max(p.awaited, p.publishable, p.published) {
+			break
+		}
+		var own OwnClaims
+		// An error means that the incarnation has ended.
+		if s.callArbiter(func() { own, _ = s.config.Arbiter.DescribeOwnClaims(s.ctx) }, func() {}); own.IsLockAwaited {
+			s.awaitEndingLocks()
+		}
+	}
+	s.claims.isWatching = false
+}
+
+// awaitEndingLocks follows the finding that another job waits, which must not take until the next early cut.
+func (s *Server) awaitEndingLocks() {
+	if p := &s.publication; p.awaited < s.claims.watchedSequence {
+		p.awaited = s.claims.watchedSequence
+		s.config.Arbiter.RequestCut()
+	}
 }
 
 // holdLockClaim returns once the granted claim is no longer used. It releases the lock meanwhile.
@@ -280,12 +324,9 @@ func (s *Server) recordGuardedChange(directory *Inode) {
 	}
 }
 
-// recordGuardedWrite follows a write to node. The appends of several jobs all arrive, so one that depends on no read delays no other job.
+// recordGuardedWrite follows a write to node. Even an append counts, because the next holder may test the file's size.
 func (s *Server) recordGuardedWrite(node *Inode) {
-	if len(s.claims.locks) == 0 || len(node.Links) == 0 || isLogEntry(node.Links[0], s.config.PublishedPaths.Logs) {
-		return
-	}
-	if !node.hasOnlyAppends() || s.tree.lockedReads[node.Links[0].getJobPath()] != nil {
+	if len(s.claims.locks) > 0 && len(node.Links) > 0 && !isLogEntry(node.Links[0], s.config.PublishedPaths.Logs) {
 		s.recordGuardedChange(node.getParent())
 	}
 }

@@ -23,7 +23,7 @@ func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
 		return nil, nil
 	}
 	entry := directory.Children.ByName[name]
-	if node.Base == nil && (entry.getChild() != node || !node.isPublishedVersion() || s.findPublishedSequence(entry) == 0) {
+	if node.Base == nil && (entry.getChild() != node || !entry.isOnlyCreated() && (!node.isPublishedVersion() || s.findPublishedSequence(entry) == 0)) {
 		return nil, nil
 	}
 	// A lookup may have given the new version an inode.
@@ -40,6 +40,12 @@ func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
 		return status, nil
 	}
 	return nil, nil
+}
+
+// isOnlyCreated reports whether l is an empty file that an open has created at a free name. Another job's open may have come first.
+func (l *Link) isOnlyCreated() bool {
+	node := l.Child
+	return node.size == 0 && node.closeState.rewriteSequence == 0 && l.sequence == 0 && !l.IsInput && !node.live.GetIsExclusive() && l.Parent.Children.Whiteouts[l.Name] == nil
 }
 
 // refreshLockedFile follows the first lock of c.node.

@@ -58,9 +58,6 @@ func (s *Server) recordLockedRead(node *Inode) {
 	if len(s.baseLocks) == 0 || !dirformat.IsRegular(node.Mode) {
 		return
 	}
-	if node.hasOnlyAppends() && !node.isPublishedVersion() {
-		s.recordGuardedChange(node.getParent()) // The next holder may count the lines too.
-	}
 	for _, entry := range node.Links {
 		jobPath := entry.getJobPath()
 		// The job may still use its first read of a guarded file.

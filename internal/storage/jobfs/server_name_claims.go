@@ -54,7 +54,7 @@ func (s *Server) claimName(c *call, directory *Inode, lost *lostName, isVisible 
 	if s.claims.overdueCount >= maxLostNameCount {
 		return false, nil
 	}
-	claim, name := &nameClaim{Claim: Claim{Key: key, Sequence: s.tree.takeSequence()}}, path.Base(lost.truePath)
+	claim, name := &nameClaim{Claim: Claim{Key: key, Sequence: s.tree.takeSequence(), IsRename: lost.kind == claimRename}}, path.Base(lost.truePath)
 	c.base.claim = claim
 	var result ClaimResult
 	return false, s.startArbiterTask(c, func() {
@@ -141,8 +141,19 @@ func (s *Server) addLostName(lost *lostName) {
 	s.claims.lostNames[directory][path.Base(lost.truePath)] = lost
 }
 
-// restorePlaceholders follows the loading of the tree.
-func (s *Server) restorePlaceholders() {
+// restoreNameClaims follows the loading of the tree.
+func (s *Server) restoreNameClaims(ctx context.Context) {
+	if s.config.IsRestarted {
+		ctx, cancel := context.WithTimeout(ctx, s.claims.timeout)
+		defer cancel()
+		own, _ := s.config.Arbiter.DescribeOwnClaims(ctx) // A job must start without the arbiter too.
+		s.claims.rolledBackNames = map[uint64]uint64{}
+		for _, claim := range own.Names {
+			if claim.Sequence > s.tree.lastSequence {
+				s.claims.rolledBackNames[claim.Key] = claim.Sequence
+			}
+		}
+	}
 	for _, node := range s.tree.Inodes {
 		if node.isPlaceholder() {
 			s.addLostName(&lostName{kind: claimMkdir, truePath: node.Base.getPath(), placeholder: describePlaceholder(node, node.Mode)})
@@ -252,10 +263,26 @@ func (r *baseResult) applyLostNames(truePath string, names []*lostName) {
 	}
 }
 
+// hideRolledBackDirectories removes from result what the losers of the job's rolled-back mkdir have published, so that the replay wins again.
+func (s *Server) hideRolledBackDirectories(directory *Inode, truePath string, result *baseResult) {
+	if len(s.claims.rolledBackNames) == 0 {
+		return
+	}
+	maps.DeleteFunc(result.entries, func(name string, status *livebase.Status) bool {
+		return status != nil && dirformat.IsDirectory(status.Mode) && directory.Children.ByName[name] == nil &&
+			s.claims.rolledBackNames[claimMkdir.computeKey(path.Join(truePath, name))] > s.publication.published
+	})
+}
+
 func (t *Tree) addContestedDirectory(node *Inode) {
 	if node.Base != nil && len(t.contestedDirectories) < maxLostNameCount {
 		t.contestedDirectories = append(t.contestedDirectories, &jobfspb.ContestedDirectory{Inode: node.number, TruePath: node.Base.reference.Path})
 	}
+}
+
+// addContestedLock lists a lock that a restarted job holds while another job does too. It has no inode.
+func (t *Tree) addContestedLock(truePath string) {
+	t.contestedDirectories = append(t.contestedDirectories, &jobfspb.ContestedDirectory{TruePath: []byte(truePath)})
 }
 
 // pruneContestedDirectories precedes a snapshot. A directory that has had an entry is a place for files, whose own conflicts are detected.
@@ -269,8 +296,11 @@ func (t *Tree) pruneContestedDirectories() {
 // describeContestedDirectories returns a conflict for each, because the job may have used it as a lock.
 func (t *Tree) describeContestedDirectories() (warnings []string) {
 	for _, contested := range t.contestedDirectories {
-		warnings = append(warnings, fmt.Sprintf("%sanother job had already created the directory %q, and this job's mkdir succeeded too; mkdir excludes other jobs only if no test for the name precedes it",
-			dirformat.ConflictPrefix, contested.TruePath))
+		format := "another job had already created the directory %q, and this job's mkdir succeeded too; mkdir excludes other jobs only if no test for the name precedes it"
+		if contested.Inode == 0 {
+			format = "the job restarted with the lock of %q, which another job had taken meanwhile"
+		}
+		warnings = append(warnings, dirformat.ConflictPrefix+fmt.Sprintf(format, contested.TruePath))
 	}
 	return slices.Compact(warnings)
 }

@@ -55,7 +55,7 @@ func (p PublishedPaths) contains(jobPath string) bool {
 // closeState is jobfspb.CloseState.
 type closeState struct {
 	sequence, firstSequence, changeSequence, rewriteSequence, closedSize uint64
-	isOpen, isOverwritten                                                bool
+	isOpen, isOverwritten, isSynced                                      bool
 }
 
 func (state closeState) encode() *jobfspb.CloseState {
@@ -64,13 +64,16 @@ func (state closeState) encode() *jobfspb.CloseState {
 	}
 	return &jobfspb.CloseState{
 		Sequence: state.sequence, FirstSequence: state.firstSequence, ChangeSequence: state.changeSequence, ClosedSize: state.closedSize,
-		IsOpen: state.isOpen, IsOverwritten: state.isOverwritten, RewriteSequence: state.rewriteSequence,
+		IsOpen: state.isOpen, IsOverwritten: state.isOverwritten, RewriteSequence: state.rewriteSequence, IsSynced: state.isSynced,
 	}
 }
 
 func decodeCloseState(saved *jobfspb.CloseState) closeState {
-	return closeState{saved.GetSequence(), saved.GetFirstSequence(), saved.GetChangeSequence(), saved.GetRewriteSequence(), saved.GetClosedSize(), saved.GetIsOpen(), saved.GetIsOverwritten()}
+	return closeState{saved.GetSequence(), saved.GetFirstSequence(), saved.GetChangeSequence(), saved.GetRewriteSequence(), saved.GetClosedSize(), saved.GetIsOpen(), saved.GetIsOverwritten(), saved.GetIsSynced()}
 }
+
+// isProvisional reports whether the completed version does not count while the file is open. ROMIO creates a file, closes it and opens it again.
+func (state closeState) isProvisional() bool { return state.closedSize == 0 && !state.isSynced }
 
 // publicationState is what a server knows of the progress of publication. Its numbers are sequences.
 type publicationState struct {
@@ -185,10 +188,10 @@ func (s *Server) recordCompletion(node *Inode, sequence uint64) {
 	}
 	state := &node.closeState
 	// An empty file that is opened again was only created.
-	if state.sequence <= s.publication.published || state.closedSize == 0 {
+	if state.sequence <= s.publication.published || state.isProvisional() {
 		state.firstSequence = sequence
 	}
-	state.sequence, state.closedSize, state.isOpen, state.isOverwritten, node.record = sequence, node.size, false, false, nil
+	state.sequence, state.closedSize, state.isOpen, state.isOverwritten, state.isSynced, node.record = sequence, node.size, false, false, false, nil
 }
 
 // recordContentChange follows a change of node from the offset start on.
@@ -253,9 +256,9 @@ func (s *Server) recordSync(node *Inode) {
 	isExempt := func(entry *Link) bool {
 		return isLogEntry(entry, s.config.PublishedPaths.Logs) || strings.HasSuffix(entry.Name, "-journal") || strings.HasSuffix(entry.Name, "-wal")
 	}
-	if state := &node.closeState; state.isOpen && state.changeSequence > state.sequence && node.size > 0 && !slices.ContainsFunc(node.Links, isExempt) {
+	if state := &node.closeState; state.isOpen && state.changeSequence > state.sequence && (node.size > 0 || state.rewriteSequence > state.sequence) && !slices.ContainsFunc(node.Links, isExempt) {
 		s.recordCompletion(node, 0)
-		state.isOpen = true
+		state.isOpen, state.isSynced = true, true
 	}
 }
 
@@ -266,7 +269,7 @@ func (s *Server) releaseWriter(mount *attachment, node *Inode) {
 	}
 	state, sequence := &node.closeState, node.sharing.closeSequence
 	// An empty file was left out of the publications meanwhile.
-	if state.changeSequence <= state.sequence && (state.sequence == 0 || state.closedSize > 0) {
+	if state.changeSequence <= state.sequence && (state.sequence == 0 || !state.isProvisional()) {
 		state.isOpen, node.record = false, nil
 		return
 	}

@@ -76,6 +76,12 @@ func decodeTree(saved *jobfspb.Tree) (*Tree, error) {
 			return nil, err
 		}
 	}
+	t.transactionFiles = map[*Inode]bool{}
+	for _, held := range saved.Locks {
+		if lock := newHeldLock(held.Lock, held.Rank); lock.isSQLiteLock() && lock.needsClaim() {
+			t.transactionFiles[t.Inodes[held.Inode]] = true
+		}
+	}
 	root := t.Inodes[dirformat.RootInode]
 	if root == nil || root.Children == nil || len(root.record.Links) > 0 {
 		return nil, errors.New("the root directory is missing")

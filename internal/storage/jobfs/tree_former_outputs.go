@@ -44,13 +44,14 @@ func CompactFormerOutputs(outputs []*jobfspb.FormerOutput) []*jobfspb.FormerOutp
 	type key struct {
 		jobPath                string
 		isDirectory, isRemoval bool
+		mode                   uint32
 	}
 	var joined []*jobfspb.FormerOutput
 	indexes := map[key]int{}
 	for _, output := range slices.Backward(outputs) {
-		outputKey := key{string(output.Path), output.IsDirectory, output.Times == nil}
+		outputKey := key{string(output.Path), output.IsDirectory, output.Times == nil, output.Mode}
 		if index, isListed := indexes[outputKey]; isListed {
-			joined[index] = &jobfspb.FormerOutput{Path: output.Path, IsDirectory: output.IsDirectory, Times: joinTimes(output.Times, joined[index].Times)}
+			joined[index] = &jobfspb.FormerOutput{Path: output.Path, IsDirectory: output.IsDirectory, Mode: output.Mode, Times: joinTimes(output.Times, joined[index].Times)}
 		} else if len(joined) < maxFormerOutputCount {
 			indexes[outputKey], joined = len(joined), append(joined, output)
 		}
@@ -61,6 +62,9 @@ func CompactFormerOutputs(outputs []*jobfspb.FormerOutput) []*jobfspb.FormerOutp
 
 // IsFormerOutput reports whether upload, which is nil for a missing path, is what a transfer has made of output.
 func IsFormerOutput(output *jobfspb.FormerOutput, upload *jobfspb.Entry) bool {
+	if output.Mode != 0 {
+		return upload.GetMode() == output.Mode
+	}
 	if upload == nil || output.Times == nil {
 		return upload == nil && output.Times == nil
 	}
@@ -79,6 +83,15 @@ func (t *Tree) recordFormerOutputs(entry *Link) {
 	if node.Children != nil {
 		for child := range node.Children.iterateAfter(0) {
 			t.recordFormerOutputs(child)
+		}
+	}
+}
+
+// recordFormerMode precedes a change of the mode of node, which is in t or in a later output.
+func (t *Tree) recordFormerMode(node *Inode) {
+	for _, entry := range node.Links {
+		if !entry.isBase && entry.isAtInputPath() {
+			t.AddFormerOutput(&jobfspb.FormerOutput{Path: []byte(entry.getJobPath()), Mode: node.Mode})
 		}
 	}
 }
@@ -113,6 +126,8 @@ func (t *Tree) compareWithRolledBack(jobPath string, current, later *Inode) {
 		case node.Children != nil:
 			if own.getEntries() == nil && !entry.isAtInputPath() {
 				t.recordSavedVersions(entry)
+			} else if own != nil && own.Mode != node.Mode {
+				t.recordFormerMode(node)
 			}
 			t.compareWithRolledBack(path.Join(jobPath, name), own, node)
 		case own == nil || own.number != node.number || own.changeTime != node.changeTime:

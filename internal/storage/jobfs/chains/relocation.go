@@ -35,7 +35,8 @@ func buildOverlayHistory(predecessor, upload *layer, overlay Overlay, options Ov
 	s := succession{predecessor: predecessor, upload: upload, overlay: overlay, workingDirectory: options.WorkingDirectory, destination: ".", author: author}
 	history := s.buildHistory()
 	roots := slices.Clone(options.Roots)
-	if overlay.OutputDirectory != path.Join(options.WorkingDirectory, overlay.Subdirectory) {
+	fillsWorkingDirectory := !overlay.PrecedesUpload && overlay.OutputDirectory != path.Join(options.WorkingDirectory, overlay.Subdirectory)
+	if fillsWorkingDirectory {
 		roots = append(roots, transfer.Root{Path: options.WorkingDirectory})
 	}
 	roots = slices.DeleteFunc(roots, func(root transfer.Root) bool {
@@ -57,7 +58,7 @@ func buildOverlayHistory(predecessor, upload *layer, overlay Overlay, options Ov
 		isWritten := overlay.OutputDirectory == overlay.WorkingDirectory || change.contentsAuthor == author
 		existing := history.paths[name]
 		hasPrecedence := existing == nil || change.contentsAuthor == author && (existing.contentsAuthor != author || dirformat.IsOutside(name))
-		if isInRoot && isWritten && hasPrecedence && (dirformat.IsOutside(name) || overlay.OutputDirectory != options.WorkingDirectory) {
+		if isInRoot && isWritten && hasPrecedence && (dirformat.IsOutside(name) || fillsWorkingDirectory && overlay.OutputDirectory != options.WorkingDirectory) {
 			history.paths[name] = change
 		}
 	}
@@ -168,7 +169,7 @@ func (s succession) buildHistory() *chainHistory {
 	}
 	s.markLinkedInputs()
 	s.addOwnChanges(history, changes, ownModes)
-	s.removeStaleUploads(history, stale)
+	s.correctStaleUploads(history, stale)
 	if l.tree.HasLiveBase {
 		s.addOwnWhiteouts(history, l.tree.Inodes[dirformat.RootInode], ".")
 	}

@@ -209,7 +209,7 @@ func (m *Mount) createNode(request fusedev.Request, message []byte) {
 		input, rest := fusedev.Decode[fuse.MkdirIn](message)
 		create.Mode = unix.S_IFDIR | input.Mode&^unix.S_IFMT
 		create.Name, _ = fusedev.CutName(rest)
-		create.FollowsCheck = m.checkedNames.recordMkdir(request.NodeId, create.Name, create.Mode)
+		create.FollowsCheck = m.checkedNames.recordMkdir(request.NodeId, create.Name, create.Mode) && !acceptsExistingDirectory(request.Pid)
 	case fusedev.OpSymlink:
 		_, rest := fusedev.Decode[fuse.InHeader](message)
 		create.Mode = unix.S_IFLNK | 0o777

@@ -1,0 +1,11 @@
+# A second job won the rename of an open file
+
+Found by an independent test of the fixes (model-labelled). The first kept the item open under its new name.
+
+Cause: the old name then stays, but the publication ended the [claim](claims.md).
+
+Fix: a publication with unwritten paths extends the job's claims of renames.
+
+Test: `TestClaimOfARenameOutlastsAPartialPublicationAndNoneOutlastsAResume`.
+
+Cost: until then no other job can rename a new file at those paths.
