@@ -3,6 +3,7 @@ package jobfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -299,4 +300,19 @@ func TestRestartWithALockThatAnotherJobHasTakenIsAConflict(t *testing.T) {
 	if len(m.warnings) != 1 || !dirformat.IsConflict(m.warnings[0]) || !strings.Contains(m.warnings[0], `/lock"`) {
 		t.Errorf("the warnings are %q, expected a conflict for the lock", m.warnings)
 	}
+}
+
+func TestLockMovesADescriptorThatARestartHasRestored(t *testing.T) {
+	m := startSharedModel(t, 0, "printf old >db")
+	j := m.jobs[0]
+	descriptor := j.mount.open("db", unix.O_RDWR)
+	number := getInodeNumber(descriptor)
+	j.Checkpoint(j.mount)
+	Check(unix.Close(descriptor))
+	RunOnHost(m.base, "printf new >next; mv next db")
+	j.restart()
+	descriptor = j.mount.open(dirformat.GetReopenPath(number), unix.O_RDWR)
+	defer unix.Close(descriptor)
+	Check(unix.Flock(descriptor, unix.LOCK_EX))
+	ExpectEqual(t, "the contents and the path's inode", string(Must(readDescriptor(descriptor)))+j.mount.RunScript(t, "stat -c %i db"), fmt.Sprint("new", number))
 }

@@ -23,7 +23,9 @@ func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
 		return nil, nil
 	}
 	entry := directory.Children.ByName[name]
-	if node.Base == nil && (entry.getChild() != node || !entry.isOnlyCreated() && (!node.isPublishedVersion() || s.findPublishedSequence(entry) == 0)) {
+	// A restart gives a lost file its saved contents.
+	isOwn := node.Base == nil && !node.isLostFile()
+	if isOwn && (entry.getChild() != node || !entry.isOnlyCreated() && (!node.isPublishedVersion() || s.findPublishedSequence(entry) == 0)) {
 		return nil, nil
 	}
 	// A lookup may have given the new version an inode.
@@ -36,7 +38,7 @@ func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
 	}
 	switch status := result.entries[name]; {
 	case status == nil || status.Mode&(unix.S_IFMT|dirformat.ModeUnreadable) != unix.S_IFREG || status.Size+node.size == 0:
-	case node.Base == nil && entry.isSupersededBy(status), node.Base != nil && !node.canRepresent(status) && !directory.isWhitedOut(name, status):
+	case isOwn && entry.isSupersededBy(status), !isOwn && (node.Base == nil || !node.canRepresent(status)) && !directory.isWhitedOut(name, status):
 		return status, nil
 	}
 	return nil, nil
