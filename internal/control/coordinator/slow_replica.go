@@ -166,11 +166,15 @@ func (r *copyReview) isSlowEnd(host string) bool {
 }
 
 // listUnsuitableHosts returns the hosts that may be slow, and those whose disk a copy on trial may need again.
-func (r *copyReview) listUnsuitableHosts() []string {
-	hosts := slices.DeleteFunc(slices.Collect(maps.Keys(r.slowPeers)), func(host string) bool { return r.isFast[host] })
-	for _, entry := range r.step.replicas.entries {
-		if entry.trial != nil && entry.pending != nil {
-			hosts = append(hosts, entry.trial.host)
+func (r *copyReview) listUnsuitableHosts() (hosts []string) {
+	for _, progress := range r.writers {
+		for _, entry := range progress.pending {
+			if entry.trial != nil {
+				hosts = append(hosts, entry.trial.host)
+			}
+			if entry.trial != nil || !entry.lagTime.IsZero() {
+				hosts = append(hosts, slices.DeleteFunc([]string{entry.writer, entry.host}, func(host string) bool { return r.isFast[host] })...)
+			}
 		}
 	}
 	slices.Sort(hosts)
