@@ -6,6 +6,6 @@ Cause: a placeholder is no output.
 
 Fix: the loser has not ended until the winner's [claim](claims.md) has. Creating the directory instead would leave a lock directory behind.
 
-Test: `TestLoserOfAMkdirEndsOnceTheWinnerHasPublishedIt`.
+Test: `test/regression/reports/completed-job-lacks-its-directory` and `TestLoserOfAMkdirEndsOnceTheWinnerHasPublishedIt`.
 
 Cost: its dependents wait for that publication. A change of leader forgets this.

@@ -6,6 +6,6 @@ Cause: an empty version of an open file did not count.
 
 Fix: it counts if an `fsync` or an unlock has completed it after a truncation.
 
-Test: `TestLockedFileMayBeNewOrEmptied`.
+Test: `test/regression/reports/emptied-queue-gives-item-twice` and `TestLockedFileMayBeNewOrEmptied`.
 
 Cost: none.

@@ -6,6 +6,6 @@ Cause: the old name then stays, but the publication ended the [claim](claims.md)
 
 Fix: a publication with unwritten paths extends the job's claims of renames.
 
-Test: `TestClaimOfARenameOutlastsAPartialPublicationAndNoneOutlastsAResume`.
+Test: `test/regression/reports/open-claimed-file-is-claimed-again` and `TestClaimOfARenameOutlastsAPartialPublicationAndNoneOutlastsAResume`.
 
 Cost: until then no other job can rename a new file at those paths.

@@ -6,6 +6,6 @@ Cause: the replay's lookup found the directory before any [claim](claims.md) was
 
 Fix: a restarted server asks the leader for its claims beyond the checkpoint, and hides those directories while they last.
 
-Test: `TestReplayWinsAMkdirAgainThatTheLoserHasPublished`.
+Test: `test/regression/reports/replayed-mkdir-loses-its-claim` and `TestReplayWinsAMkdirAgainThatTheLoserHasPublished`.
 
 Cost: one call to the leader for each restart of a job that publishes.

@@ -6,6 +6,6 @@ Cause: the previous commit's `fsync` was a closed version, and one that is overw
 
 Fix: a file on which SQLite holds its lock for writing is left out instead. The end of the transaction syncs it again.
 
-Test: `TestDatabaseIsNeverPublishedInsideATransaction`.
+Test: `test/regression/reports/synced-database-is-published-in-transaction` and `TestDatabaseIsNeverPublishedInsideATransaction`.
 
 Cost: later files still wait for those 30 s, and then precede the commit.

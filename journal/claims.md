@@ -58,6 +58,7 @@ An independent test (model-labelled) found these within 20 minutes. Most have a 
 | A holder without a slot and waiters with slots deadlocked | It loses the lock after 15 s. A restart with a lock that another job has is a conflict |
 | A reader waited for another job's open transaction, and failed | It proceeds after 1 s |
 | Each task created its own database | An empty file that an open has created moves to the published one too |
+| `9>lock` with the owner's name in the file was a conflict | So does a file that an open has truncated, and it is then truncated again |
 | A queue that was emptied under a lock was not published | A synced version counts even if it is empty |
 | `test -d out \|\| mkdir -p out` was a conflict if `out` stayed empty | The mount recognizes `mkdir -p`. Other programs still get that false conflict |
 

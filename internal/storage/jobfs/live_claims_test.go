@@ -104,7 +104,7 @@ func (j *sharedJob) waitForLockClaims(t *testing.T) {
 func TestOnlyOneJobWinsAMkdirOrARename(t *testing.T) {
 	m := startSharedModel(t, 0, "mkdir queue taken; touch queue/1 queue/2")
 	north, south := m.jobs[0], m.jobs[1]
-	const script = "for name in $0; do mkdir -p claims; mkdir claims/$name 2>/dev/null && echo mkdir-$name; mv queue/$name taken 2>/dev/null && echo mv-$name; done; ls claims queue"
+	const script = "for name in $0; do mkdir claims 2>/dev/null || true; mkdir claims/$name 2>/dev/null && echo mkdir-$name; mv queue/$name taken 2>/dev/null && echo mv-$name; done; ls claims queue"
 	south.mount.RunScript(t, "ls -l queue")
 	north.mount.RunScript(t, strings.ReplaceAll(script, "$0", "1"))
 	ExpectEqual(t, "the second job's output", south.mount.RunScript(t, strings.ReplaceAll(script, "$0", "1 2")), "mkdir-2 mv-2 claims: 1 2 queue:")
@@ -315,4 +315,39 @@ func TestLockMovesADescriptorThatARestartHasRestored(t *testing.T) {
 	defer unix.Close(descriptor)
 	Check(unix.Flock(descriptor, unix.LOCK_EX))
 	ExpectEqual(t, "the contents and the path's inode", string(Must(readDescriptor(descriptor)))+j.mount.RunScript(t, "stat -c %i db"), fmt.Sprint("new", number))
+}
+
+func TestCopiesAndMkdirWithParentsNeedNoClaim(t *testing.T) {
+	m := startSharedModel(t, 0, "mkdir -p template/inner scratch work; echo 1 >template/inner/namelist")
+	for _, j := range m.jobs {
+		j.mount.RunScript(t, "cp -r template work/; rm -rf scratch; mkdir -p scratch")
+	}
+	for _, j := range m.jobs {
+		m.publish(j, true)
+	}
+	ExpectEqual(t, "the warnings", strings.Join(m.warnings, "; "), "")
+}
+
+func TestLockFileThatEachJobTruncatesAndWritesIsNoConflict(t *testing.T) {
+	m := startSharedModel(t, 0, "echo earlier >lock")
+	var descriptors []int
+	for _, j := range m.jobs {
+		descriptors = append(descriptors, j.mount.open("lock", unix.O_WRONLY|unix.O_TRUNC))
+	}
+	for index, owner := range []string{"first job", "second"} {
+		Check(unix.Flock(descriptors[index], unix.LOCK_EX))
+		Must(unix.Write(descriptors[index], []byte(owner)))
+		Check(unix.Close(descriptors[index]))
+		if m.jobs[index].waitForLockClaims(t); index == 0 {
+			m.publish(m.jobs[index], false)
+		}
+	}
+	// The next wait for the lock begins before that publication.
+	descriptor := m.jobs[1].mount.open("lock", unix.O_WRONLY|unix.O_TRUNC)
+	m.publish(m.jobs[1], false)
+	ExpectEqual(t, "whether the claim has ended", inspectServer(m.jobs[1].TestJob, func(s *Server) bool { return s.publication.includes(s.tree.claimSequence) }), true)
+	Must(unix.Write(descriptor, []byte("third")))
+	Check(unix.Close(descriptor))
+	m.publish(m.jobs[1], true)
+	ExpectEqual(t, "the warnings and the lock file", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "cat lock*"), "third")
 }

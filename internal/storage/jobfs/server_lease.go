@@ -44,8 +44,9 @@ type sharingState struct {
 	locks       []heldLock
 	lockWaiters []*call
 	// lockClaim may be nil. Until queryExpiry, a transaction of SQLite does not ask for another job's claim.
-	lockClaim   *lockClaim
-	queryExpiry time.Time
+	lockClaim       *lockClaim
+	queryExpiry     time.Time
+	hasHadLockClaim bool
 
 	// pipeUses is set for a named pipe, by rank.
 	pipeUses map[uint32]pipeUse

@@ -173,7 +173,7 @@ func (s *Server) startLockClaim(node *Inode, truePath string) *lockClaim {
 		s.claims.locks[key] = claim
 		go s.runLockClaim(key, claim)
 	}
-	claim.nodes[node], node.sharing.lockClaim = struct{}{}, claim
+	claim.nodes[node], node.sharing.lockClaim, node.sharing.hasHadLockClaim = struct{}{}, claim, true
 	return claim
 }
 

@@ -25,7 +25,7 @@ func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
 	entry := directory.Children.ByName[name]
 	// A restart gives a lost file its saved contents.
 	isOwn := node.Base == nil && !node.isLostFile()
-	if isOwn && (entry.getChild() != node || !entry.isOnlyCreated() && (!node.isPublishedVersion() || s.findPublishedSequence(entry) == 0)) {
+	if isOwn && (entry.getChild() != node || !node.isOnlyOpened() && (!node.isPublishedVersion() || s.findPublishedSequence(entry) == 0)) {
 		return nil, nil
 	}
 	// A lookup may have given the new version an inode.
@@ -38,16 +38,16 @@ func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
 	}
 	switch status := result.entries[name]; {
 	case status == nil || status.Mode&(unix.S_IFMT|dirformat.ModeUnreadable) != unix.S_IFREG || status.Size+node.size == 0:
-	case isOwn && entry.isSupersededBy(status), !isOwn && (node.Base == nil || !node.canRepresent(status)) && !directory.isWhitedOut(name, status):
+	case directory.isWhitedOut(name, status) || isOwn && isStoredWithinTimes(node.live.GetSavedTimes(), status.ModificationTime) && node.isOnlyOpened():
+	case isOwn && entry.isSupersededBy(status), !isOwn && (node.Base == nil || !node.canRepresent(status)):
 		return status, nil
 	}
 	return nil, nil
 }
 
-// isOnlyCreated reports whether l is an empty file that an open has created at a free name. Another job's open may have come first.
-func (l *Link) isOnlyCreated() bool {
-	node := l.Child
-	return node.size == 0 && node.closeState.rewriteSequence == 0 && l.sequence == 0 && !l.IsInput && !node.live.GetIsExclusive() && l.Parent.Children.Whiteouts[l.Name] == nil
+// isOnlyOpened reports whether n is an empty file that an open has created or truncated. That may as well have followed another job's change.
+func (n *Inode) isOnlyOpened() bool {
+	return n.size == 0 && n.closeState.isOpen && !n.live.GetIsExclusive()
 }
 
 // refreshLockedFile follows the first lock of c.node.
@@ -74,6 +74,8 @@ func (s *Server) refreshLockedFile(c *call) error {
 	if err := prepareChange(c, directory, entry.getChild()); err != nil {
 		return err
 	}
+	// An unpublished truncation applies to the newer version too.
+	isTruncated := entry.getChild() == node && node.Base == nil && node.isOnlyOpened() && !node.isPublishedVersion() && (entry.IsInput || node.closeState.rewriteSequence > 0)
 	switch {
 	case entry == nil:
 	case entry.isBase:
@@ -89,6 +91,9 @@ func (s *Server) refreshLockedFile(c *call) error {
 	node.sharing.isSuperseded, node.sharing.publishedSequence, c.lock.hasRefreshed = false, 0, true
 	s.tree.insertBaseLink(directory, name, node)
 	s.tree.applyStatus(node, path.Join(directory.Base.getPath(), name), status)
+	if isTruncated {
+		return s.resizeFile(c, node, 0)
+	}
 	return ignoreGuestError(s.holdBaseFile(c, node))
 }
 

@@ -89,7 +89,7 @@ func (s *Server) claimName(c *call, directory *Inode, lost *lostName, isVisible 
 func (s *Server) claimMkdir(c *call, create *jobfspb.Create) (isContested bool, err error) {
 	name := string(create.Name)
 	truePath := s.findClaimedPath(c.node, name)
-	if truePath == "" || !dirformat.IsDirectory(create.Mode) {
+	if truePath == "" || !dirformat.IsDirectory(create.Mode) || create.IsCopy {
 		return false, nil
 	}
 	previous := s.claims.lostNames[path.Dir(truePath)][name]

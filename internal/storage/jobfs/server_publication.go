@@ -209,6 +209,10 @@ func (s *Server) recordContentChange(c *call, node *Inode, start, previousSize u
 		s.recordCompletion(node, 0)
 		return
 	}
+	// `9>lock` truncates a lock file before it waits for the lock, and so for this job's publication, which must not wait for that file.
+	if c.request.GetOpen() != nil && node.getSharing().hasHadLockClaim && state.closedSize <= maxLockFileBytes {
+		state.closedSize, state.isSynced = 0, false
+	}
 	state.isOverwritten = state.isOverwritten || start < state.closedSize
 	if logs := s.config.PublishedPaths.Logs; len(logs) > 0 && node.size > 0 && s.publication.lastChange <= s.publication.saved &&
 		slices.ContainsFunc(node.Links, func(entry *Link) bool { return isLogEntry(entry, logs) }) {

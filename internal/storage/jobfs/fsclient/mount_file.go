@@ -122,7 +122,7 @@ func (m *Mount) createFile(request fusedev.Request, message []byte) {
 	remote.Operation = &jobfspb.Request_Create{Create: &jobfspb.Create{
 		Name: name, Mode: unix.S_IFREG | input.Mode&^unix.S_IFMT,
 		Open: convertOpenFlags(input.Flags), AllowExisting: input.Flags&unix.O_EXCL == 0, IsForAppends: input.Flags&(unix.O_APPEND|unix.O_TRUNC|unix.O_EXCL) == unix.O_APPEND,
-		IsCopy: input.Flags&unix.O_EXCL != 0 && m.client.config.Base != nil && isCopyProgram(request.Pid),
+		IsCopy: input.Flags&unix.O_EXCL != 0 && m.client.config.Base != nil && isCreationNoLock(request.Pid),
 	}}
 	replyCreated := func(attributes *jobfspb.Attributes) {
 		fusedev.Reply(request, &fuse.CreateOut{EntryOut: m.convertEntry(attributes), OpenOut: m.addHandle(request, attributes.GetInode(), input.Flags)})

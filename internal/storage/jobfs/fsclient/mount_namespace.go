@@ -209,7 +209,8 @@ func (m *Mount) createNode(request fusedev.Request, message []byte) {
 		input, rest := fusedev.Decode[fuse.MkdirIn](message)
 		create.Mode = unix.S_IFDIR | input.Mode&^unix.S_IFMT
 		create.Name, _ = fusedev.CutName(rest)
-		create.FollowsCheck = m.checkedNames.recordMkdir(request.NodeId, create.Name, create.Mode) && !acceptsExistingDirectory(request.Pid)
+		create.FollowsCheck = m.checkedNames.recordMkdir(request.NodeId, create.Name, create.Mode)
+		create.IsCopy = m.tracksCloses && isCreationNoLock(request.Pid)
 	case fusedev.OpSymlink:
 		_, rest := fusedev.Decode[fuse.InHeader](message)
 		create.Mode = unix.S_IFLNK | 0o777
