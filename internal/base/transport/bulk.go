@@ -2,12 +2,10 @@ package transport
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
-	"encoding/binary"
+	"io"
 	"math"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,46 +22,24 @@ const (
 
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// tlsHeaderSize is that of a TLS record. Its last two bytes are the length of the rest.
-const tlsHeaderSize = 5
-
 // batchingConn lies below TLS, which makes a system call for each record of 16 KiB.
 type batchingConn struct {
 	net.Conn
-	// isClient is set for a dialed connection.
-	isClient bool
-	// Until hasHandshake is set, a read ends with the current TLS record, so TLS takes no byte that belongs to a bulkConn.
-	// header holds what has been read of that record's header, and bodyLength is what remains of its body.
-	hasHandshake bool
-	header       []byte
-	bodyLength   int
+	// bulk, unless it is nil, replaces Conn for reads and batches.
+	bulk *bulkSocket
 
 	mu sync.Mutex
 	// records collects the writes of a batch. It is nil outside of one.
 	records *[]byte
 }
 
-func (c *batchingConn) Read(data []byte) (length int, err error) {
-	switch {
-	case c.hasHandshake:
-		return c.Conn.Read(data)
-	case c.bodyLength > 0:
-		length, err = c.Conn.Read(data[:min(len(data), c.bodyLength)])
-		c.bodyLength -= length
-		return length, err
-	}
-	length, err = c.Conn.Read(data[:min(len(data), tlsHeaderSize-len(c.header))])
-	if c.header = append(c.header, data[:length]...); len(c.header) == tlsHeaderSize {
-		c.header, c.bodyLength = nil, int(binary.BigEndian.Uint16(c.header[tlsHeaderSize-2:]))
-	}
-	return length, err
-}
+func (c *batchingConn) Read(data []byte) (int, error) { return c.getStream().Read(data) }
 
-// performHandshake takes a connection over a batchingConn.
-func performHandshake(ctx context.Context, conn *tls.Conn) error {
-	err := conn.HandshakeContext(ctx)
-	conn.NetConn().(*batchingConn).hasHandshake = true
-	return err
+func (c *batchingConn) getStream() io.ReadWriter {
+	if c.bulk != nil {
+		return c.bulk
+	}
+	return c.Conn
 }
 
 func (c *batchingConn) Write(data []byte) (int, error) {
@@ -85,41 +61,19 @@ func (c *batchingConn) beginBatch() {
 func (c *batchingConn) sendBatch() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, err := c.Conn.Write(*c.records)
+	_, err := c.getStream().Write(*c.records)
 	*c.records = (*c.records)[:0]
 	recordBuffers.Put(c.records)
 	c.records = nil
 	return err
 }
 
-type batchedConn struct {
-	*tls.Conn
-	raw     *batchingConn
-	writeMu sync.Mutex
-}
-
-func (c *batchedConn) Write(data []byte) (int, error) {
-	c.writeMu.Lock()
-	defer c.writeMu.Unlock()
-	c.raw.beginBatch()
-	length, err := c.Conn.Write(data)
-	if sendErr := c.raw.sendBatch(); sendErr != nil {
-		return 0, sendErr
-	}
-	return length, err
-}
-
-// bulkConn carries the records of bulk_records.go over the socket of a TLS connection.
 type bulkConn struct {
-	net.Conn
+	*tls.Conn
+	raw        *batchingConn
 	socket     syscall.RawConn
+	writeMu    sync.Mutex
 	pacingRate atomic.Uint64
-
-	readMu sync.Mutex
-	reader recordReader
-
-	writeMu     sync.Mutex
-	writeCipher recordCipher
 }
 
 // getSocket returns the socket below a connection from Dial or from a Mux.
@@ -132,11 +86,11 @@ func getSocket(conn net.Conn) syscall.RawConn {
 // whole and sent with one system call. After an error of Write, the connection must be closed.
 func NewBatchedConn(conn net.Conn) net.Conn {
 	secure := conn.(*tls.Conn)
-	return &batchedConn{Conn: secure, raw: secure.NetConn().(*batchingConn)}
+	return &bulkConn{Conn: secure, raw: secure.NetConn().(*batchingConn), socket: getSocket(conn)}
 }
 
-// NewBulkConn is NewBatchedConn for checkpoint traffic, whose packets yield to those of ranks. Both ends must call it
-// before they use the connection. The result implements pacing.Socket.
+// NewBulkConn is NewBatchedConn for checkpoint traffic, whose packets yield to those of ranks. The result
+// implements pacing.Socket.
 func NewBulkConn(conn net.Conn) net.Conn {
 	// The options affect only speed, and one of the first two fails, depending on the address family.
 	_ = getSocket(conn).Control(func(descriptor uintptr) {
@@ -144,16 +98,9 @@ func NewBulkConn(conn net.Conn) net.Conn {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, bulkTrafficClass)
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, bulkPriority)
 	})
-	secure := conn.(*tls.Conn)
-	raw, state, socket := secure.NetConn().(*batchingConn), secure.ConnectionState(), getSocket(conn)
-	readLabel, writeLabel := clientKeyLabel, serverKeyLabel
-	if raw.isClient {
-		readLabel, writeLabel = writeLabel, readLabel
-	}
-	return &bulkConn{
-		Conn: raw.Conn, socket: socket, writeCipher: recordCipher{state: state, label: writeLabel},
-		reader: recordReader{socket: &bulkSocket{socket: socket}, cipher: recordCipher{state: state, label: readLabel}},
-	}
+	batched := NewBatchedConn(conn).(*bulkConn)
+	batched.raw.bulk = &bulkSocket{socket: batched.socket}
+	return batched
 }
 
 // SetPacingRate makes the kernel space packets at bytesPerSecond, or lifts that limit if it is 0.
@@ -171,26 +118,15 @@ func (c *bulkConn) GetUnacknowledgedBytes() (byteCount int) {
 	return byteCount
 }
 
-func (c *bulkConn) Read(data []byte) (int, error) {
-	c.readMu.Lock()
-	defer c.readMu.Unlock()
-	return c.reader.Read(data)
-}
-
 func (c *bulkConn) Write(data []byte) (int, error) {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
-	buffer := recordBuffers.Get().(*[]byte)
-	defer recordBuffers.Put(buffer)
-	*buffer = slices.Grow(*buffer, len(data)+(len(data)/maxRecordBytes+1)*recordOverhead)
-	records, err := c.writeCipher.appendRecords(*buffer, data)
-	if err == nil {
-		_, err = c.reader.socket.Write(records)
+	c.raw.beginBatch()
+	length, err := c.Conn.Write(data)
+	if sendErr := c.raw.sendBatch(); sendErr != nil {
+		return 0, sendErr
 	}
-	if err != nil {
-		return 0, err
-	}
-	return len(data), nil
+	return length, err
 }
 
 type adaptingListener struct {

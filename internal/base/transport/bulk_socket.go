@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readAheadSize fits the second-level cache, from which the records are then opened.
+// readAheadSize fits the second-level cache, from which TLS then takes its records.
 const readAheadSize = 128 << 10
 
 var readAheadBuffers = sync.Pool{New: func() any { return new([readAheadSize]byte) }}
@@ -39,39 +39,34 @@ func wrapErrno(operation string, errno syscall.Errno) error {
 	return &net.OpError{Op: operation, Net: "tcp", Err: os.NewSyscallError(operation, errno)}
 }
 
-// peek returns the next length bytes, at most readAheadSize, and leaves them unread. They are valid until the next call.
-func (s *bulkSocket) peek(length int) ([]byte, error) {
-	for len(s.unread) < length {
+func (s *bulkSocket) Read(data []byte) (int, error) {
+	if len(s.unread) == 0 {
 		if err := s.fillBuffer(); err != nil {
-			return nil, err
+			return 0, err
 		}
 	}
-	return s.unread[:length], nil
-}
-
-func (s *bulkSocket) discard(length int) {
+	length := copy(data, s.unread)
 	if s.unread = s.unread[length:]; len(s.unread) == 0 {
 		readAheadBuffers.Put(s.buffer)
 		s.buffer, s.unread = nil, nil
 	}
+	return length, nil
 }
 
-// fillBuffer adds at least one byte to unread, or fails.
 func (s *bulkSocket) fillBuffer() error {
-	var length int
 	var errno syscall.Errno
 	err := s.socket.Read(func(descriptor uintptr) (isDone bool) {
-		if s.buffer == nil {
-			s.buffer = readAheadBuffers.Get().(*[readAheadSize]byte)
+		var length int
+		buffer := readAheadBuffers.Get().(*[readAheadSize]byte)
+		if length, errno = transferBytes(unix.SYS_READ, descriptor, buffer[:]); length > 0 {
+			s.buffer, s.unread = buffer, buffer[:length]
+		} else {
+			readAheadBuffers.Put(buffer)
 		}
-		keptLength := copy(s.buffer[:], s.unread)
-		length, errno = transferBytes(unix.SYS_READ, descriptor, s.buffer[keptLength:])
-		s.unread = s.buffer[:keptLength+length]
-		s.discard(0)
 		return errno != unix.EAGAIN
 	})
 	switch {
-	case err != nil || length > 0:
+	case err != nil || len(s.unread) > 0:
 		return err
 	case errno != 0:
 		return wrapErrno("read", errno)

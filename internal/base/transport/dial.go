@@ -55,8 +55,8 @@ func newDialerOver(connect dialFunc, config *tls.Config, protocol string) dialFu
 		if err != nil {
 			return nil, err
 		}
-		conn := tls.Client(&batchingConn{Conn: &revocableConn{TCPConn: raw.(*net.TCPConn)}, isClient: true}, config)
-		if err := performHandshake(ctx, conn); err != nil {
+		conn := tls.Client(&batchingConn{Conn: &revocableConn{TCPConn: raw.(*net.TCPConn)}}, config)
+		if err := conn.HandshakeContext(ctx); err != nil {
 			raw.Close()
 			return nil, err
 		}

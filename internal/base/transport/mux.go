@@ -106,7 +106,7 @@ func (m *Mux) routeConnection(raw net.Conn) {
 		_ = limitRetransmissionTimeout("", "", socket)
 	}
 	conn := tls.Server(&batchingConn{Conn: revocable}, &tls.Config{GetConfigForClient: m.selectConfig})
-	if performHandshake(ctx, conn) != nil {
+	if conn.HandshakeContext(ctx) != nil {
 		raw.Close()
 		return
 	}
