@@ -34,8 +34,8 @@ func hasBecomeBusy(rates, quiet usage, cpus counter, minRise float64) bool {
 // explainSlowWork returns the part of the slowdown of a rank's own work, in rates, that a signal of
 // its host explains.
 func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
-	quiet := r.quiet.getRates()
-	if rates.isOutputPhase(quiet) {
+	quiet := r.quietRates
+	if rates.isOutputPhase(&quiet) {
 		return result
 	}
 	consider := func(cause Cause, ratio float64) {
@@ -48,7 +48,7 @@ func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
 			result = loss{share, cause}
 		}
 	}
-	workRatio := rates.getWorkRatio(quiet)
+	workRatio := rates.getWorkRatio(&quiet)
 	// A save lengthens the disk queues too, so it starts no finding that only a migration could end.
 	isDiskForeign := !b.isTransferring || r.loss.cause != "" || len(r.host.neighbors) > 0
 	if isDiskForeign && rates[diskQueue]-quiet[diskQueue] >= minQueueRise && rates.getSleep()-quiet.getSleep()/workRatio >= driftShare {
@@ -116,9 +116,9 @@ type memorySensitivity struct{ products, squares float64 }
 
 // add takes the rates of two consecutive windows of one rank.
 func (s *memorySensitivity) add(before, after usage) {
-	probeChange := math.Log(after.getProbeRatio(before))
+	probeChange := math.Log(after.getProbeRatio(&before))
 	if limit := math.Abs(probeChange); limit >= minProbeChange {
-		workChange := max(-limit, min(math.Log(after.getWorkRatio(before)), limit))
+		workChange := max(-limit, min(math.Log(after.getWorkRatio(&before)), limit))
 		s.products = sensitivityDecay*s.products + probeChange*workChange
 		s.squares = sensitivityDecay*s.squares + probeChange*probeChange
 	}

@@ -18,6 +18,10 @@ const (
 	maxSpanSeconds = 2
 	spanSteps      = 1.5
 
+	// The time between two comparisons of the ranks grows with their number, up to maxBaselineSeconds.
+	baselineSecondsPerRank = 50e-6
+	maxBaselineSeconds     = 0.35
+
 	// pauseMargin covers the delivery of a sample.
 	pauseMargin = 20 * time.Millisecond
 	// MaxSampleAge is the time without a sample after which a rank is left out. Its host may have failed.
@@ -178,8 +182,7 @@ func (d *Detector) GetWindow() time.Duration { return toDuration(windowSpanCount
 // Evaluate tests the spans that are complete, and returns the ranks that lose time to a neighbor.
 func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 	d.pace.closeBucket(now, d.spanSeconds, d.load)
-	var current, updated []*rankHistory
-	var indexes []int
+	current, updated, indexes := make([]*rankHistory, 0, len(d.ranks)), make([]*rankHistory, 0, len(d.ranks)), make([]int, 0, len(d.ranks))
 	for index := range d.ranks {
 		rank := &d.ranks[index]
 		if rank.isSpanComplete(d.spanSeconds) {
@@ -204,7 +207,7 @@ func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 	}
 	d.updatePaceSource(now, current, findings)
 	findings = append(findings, d.testHosts(now, findings)...)
-	if len(findings) == 0 {
+	if len(findings) == 0 && d.baselineTime.Equal(now) {
 		limit := float64(maxSpanSeconds)
 		if d.pace.isTransferring {
 			limit = d.spanSeconds // Steps that a save has slowed must not delay detection.
@@ -215,8 +218,9 @@ func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 }
 
 // updateBaseline compares the ranks at most once in a span, although the reports of a large job's hosts end spans at every evaluation.
+// It sorts their means over a window, so a large job does it less often still.
 func (d *Detector) updateBaseline(now time.Time, ranks []*rankHistory) {
-	if now.Sub(d.baselineTime).Seconds() >= minSpanShare*minSpanSeconds {
+	if now.Sub(d.baselineTime).Seconds() >= min(max(minSpanShare*minSpanSeconds, baselineSecondsPerRank*float64(len(ranks))), maxBaselineSeconds) {
 		d.baseline, d.baselineTime, d.load = computeBaseline(ranks, d.sensitivity), now, computeLoad(ranks)
 		for _, host := range d.hosts {
 			host.updateSlowness(now, d.baseline)
@@ -232,6 +236,6 @@ func (r *rankHistory) buildFinding(now time.Time, rank int, quietBusyShare float
 		LostShare: r.loss.share, StallShare: stallShare, IsUpperBound: isUpperBound,
 		IsOngoing: r.isOngoing, IsDedicated: r.sample.GetDedicatedCpus(),
 		HasVisibleSource: r.loss.cause != CauseSlowHost && (r.loss.cause != CauseMemory || r.host.onset != nil),
-		rates:            r.window, probeRatio: r.window.getProbeRatio(r.quiet),
+		rates:            r.window, probeRatio: r.window.getProbeRatio(&r.quiet),
 	}
 }

@@ -61,7 +61,7 @@ type rankHistory struct {
 	recent, earlier usage
 	measures        measures
 	// progress is the decayed sum of all spans, and quiet of those in which nothing disturbed the rank.
-	progress, quiet usage
+	progress, quiet, quietRates usage
 	// longTerm is like progress, with the time constant longTermSeconds.
 	longTerm usage
 	// deviation is the decayed sum of the distance of contention from quiet, and its weight.
@@ -106,7 +106,9 @@ func (r *rankHistory) isSpanComplete(nominalSeconds float64) bool {
 
 func (r *rankHistory) sumSpans(count int) (total usage) {
 	for index := range min(count, windowSpanCount) {
-		total = total.addScaled(r.spans[index], 1)
+		for c, value := range &r.spans[index] {
+			total[c] += value
+		}
 	}
 	return total
 }
@@ -124,12 +126,13 @@ func (r *rankHistory) closeSpan(nominalSeconds float64, sensitivity *memorySensi
 	}
 	r.longTerm = r.longTerm.accumulate(r.spans[0], longTermSeconds)
 	if r.quiet[elapsed] == 0 {
-		r.quiet = r.spans[0]
+		r.setQuiet(r.spans[0])
 	}
 	r.recent = r.sumSpans(windowSpanCount).getRates()
+	longTerm := r.longTerm.getRates()
 	r.measures = measures{
-		contention: r.recent.getContention(), work: r.recent.getWork(), workRatio: r.recent.getWorkRatio(r.quiet.getRates()),
-		longTermWork: r.longTerm.getRates().getWork(), probeSeconds: r.recent.getProbeSeconds(),
+		contention: r.recent.getContention(), work: r.recent.getWork(), workRatio: r.recent.getWorkRatio(&r.quietRates),
+		longTermWork: longTerm.getWork(), probeSeconds: r.recent.getProbeSeconds(),
 	}
 	if r.spanCount%windowSpanCount == 0 {
 		sensitivity.add(r.earlier, r.recent)
@@ -154,7 +157,7 @@ func (r *rankHistory) testSpan(nominalSeconds float64, b baseline) {
 	r.contentionTest.add(cpuShare, weight)
 	if span[callCount] > 0 {
 		if r.ageSeconds >= minWorkHistoryAge*nominalSeconds {
-			workShare = getLostShare(rates.getWork(), rates.getWorkRatio(r.quiet.getRates()))
+			workShare = getLostShare(rates.getWork(), rates.getWorkRatio(&r.quietRates))
 		}
 		if _, ratio := r.compareWithFasterHosts(rates, b); ratio > 1 {
 			workShare = max(workShare, getLostShare(rates.getWork(), ratio))
@@ -168,14 +171,14 @@ func (r *rankHistory) testSpan(nominalSeconds float64, b baseline) {
 		r.criticality = r.measureCriticality(b)
 	}
 	if r.workTest.isAlarm && r.loss.cause == "" && !r.sample.GetIsUntimed() {
-		r.workRiseTime, r.workRiseShare = r.sampleTime, getLostShare(r.window.getWork(), r.window.getWorkRatio(r.quiet.getRates()))
+		r.workRiseTime, r.workRiseShare = r.sampleTime, getLostShare(r.window.getWork(), r.window.getWorkRatio(&r.quietRates))
 	}
 	newest := r.sumSpans(paceSpanCount).getRates()
 	r.paceShare = min(newest.getBusy(), newest[onCPU]+newest[runDelay]+newest[steal])
 	r.isOngoing = max(cpuShare, workShare) >= max(driftShare, r.loss.share/2)
 	if r.loss.cause == "" {
 		decay := math.Exp(-weight / deviationTimeConstant)
-		r.deviation = decay*r.deviation + math.Abs(rates.getContention()-r.quiet.getRates().getContention())
+		r.deviation = decay*r.deviation + math.Abs(rates.getContention()-r.quietRates.getContention())
 		r.deviationWeight = decay*r.deviationWeight + 1
 	}
 	r.updateQuietHistory(nominalSeconds)
@@ -183,8 +186,8 @@ func (r *rankHistory) testSpan(nominalSeconds float64, b baseline) {
 
 // updateLoss measures the loss since the suspicion began, or in the last window if that is later.
 func (r *rankHistory) updateLoss(b baseline) {
-	if r.window = r.recent; r.suspicion.spanCount == 1 {
-		r.loss = loss{}
+	if r.suspicion.spanCount == 1 {
+		r.window, r.loss = r.recent, loss{}
 		return
 	}
 	r.window = r.sumSpans(r.suspicion.spanCount).getRates()
@@ -207,7 +210,7 @@ func (r *rankHistory) updateQuietHistory(nominalSeconds float64) {
 	switch {
 	case r.contentionTest.sum == 0 && r.workTest.sum == 0:
 		if !s.hadLoss {
-			r.quiet = r.quiet.accumulate(s.total, quietTimeConstant*nominalSeconds)
+			r.setQuiet(r.quiet.accumulate(s.total, quietTimeConstant*nominalSeconds))
 		}
 		*s = suspicion{}
 	case r.workTest.sum == alarmSum && s.unexplainedSeconds > maxUnexplainedTime*nominalSeconds,
@@ -216,15 +219,17 @@ func (r *rankHistory) updateQuietHistory(nominalSeconds float64) {
 	}
 }
 
+func (r *rankHistory) setQuiet(total usage) { r.quiet, r.quietRates = total, total.getRates() }
+
 // acceptAsQuiet makes the rank's current behavior its history.
 func (r *rankHistory) acceptAsQuiet() {
-	r.quiet = r.sumSpans(windowSpanCount)
+	r.setQuiet(r.sumSpans(windowSpanCount))
 	r.contentionTest, r.workTest, r.suspicion, r.loss = cusum{}, cusum{}, suspicion{}, loss{}
 }
 
 // estimateCPULoss returns the share of time that the rank waits for a CPU, beyond what is normal.
 func (r *rankHistory) estimateCPULoss(rates usage, b baseline) float64 {
-	normal := r.quiet.getRates().getContention()
+	normal := r.quietRates.getContention()
 	fence := normal + minDeviations*r.deviation/max(r.deviationWeight, 1)
 	if r.sample.GetDedicatedCpus() {
 		normal, fence = min(normal, b.contention), min(fence, b.contentionFence)

@@ -23,7 +23,7 @@ type criticality struct {
 // measureCriticality compares the rank's progress since its loss began with its quiet history. Progress has two
 // measures, and the lesser fall counts: calls come in bursts, and the computation of a rank that polls fills its slack.
 func (r *rankHistory) measureCriticality(b baseline) criticality {
-	rates, quiet := r.suspicion.recent.getRates(), r.quiet.getRates()
+	rates, quiet := r.suspicion.recent.getRates(), r.quietRates
 	workLoss := r.explainSlowWork(rates, b).share
 	lostShare := r.estimateCPULoss(rates, b) + workLoss
 	if rates.getPace() <= 0 || quiet.getPace() <= 0 || 2*(r.estimateCPULoss(quiet, b)+r.explainSlowWork(quiet, b).share) >= lostShare {
