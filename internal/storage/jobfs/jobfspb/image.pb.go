@@ -1364,8 +1364,10 @@ type Tree struct {
 	// The newest sequence for whose publication another job may wait.
 	ClaimSequence        uint64                `protobuf:"fixed64,152,opt,name=claim_sequence,json=claimSequence,proto3" json:"claim_sequence,omitempty"`
 	ContestedDirectories []*ContestedDirectory `protobuf:"bytes,153,rep,name=contested_directories,json=contestedDirectories,proto3" json:"contested_directories,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The path, modification time and mode of the newest published files that have taken someone else's permissions.
+	AdoptedModes  []*Entry `protobuf:"bytes,154,rep,name=adopted_modes,json=adoptedModes,proto3" json:"adopted_modes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
@@ -1506,6 +1508,13 @@ func (x *Tree) GetClaimSequence() uint64 {
 func (x *Tree) GetContestedDirectories() []*ContestedDirectory {
 	if x != nil {
 		return x.ContestedDirectories
+	}
+	return nil
+}
+
+func (x *Tree) GetAdoptedModes() []*Entry {
+	if x != nil {
+		return x.AdoptedModes
 	}
 	return nil
 }
@@ -2593,7 +2602,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xa5\x06\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xde\x06\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -2612,7 +2621,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x0eformer_outputs\x18\x96\x01 \x03(\v2\x18.gang.jobfs.FormerOutputR\rformerOutputs\x12\"\n" +
 	"\fput_receipts\x18\x97\x01 \x03(\x06R\vputReceipts\x12&\n" +
 	"\x0eclaim_sequence\x18\x98\x01 \x01(\x06R\rclaimSequence\x12T\n" +
-	"\x15contested_directories\x18\x99\x01 \x03(\v2\x1e.gang.jobfs.ContestedDirectoryR\x14contestedDirectories\"\x86\x01\n" +
+	"\x15contested_directories\x18\x99\x01 \x03(\v2\x1e.gang.jobfs.ContestedDirectoryR\x14contestedDirectories\x127\n" +
+	"\radopted_modes\x18\x9a\x01 \x03(\v2\x11.gang.jobfs.EntryR\fadoptedModes\"\x86\x01\n" +
 	"\fFormerOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
 	"\x05times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\x05times\x12!\n" +
@@ -2775,22 +2785,23 @@ var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	21, // 22: gang.jobfs.Tree.locked_reads:type_name -> gang.jobfs.Entry
 	17, // 23: gang.jobfs.Tree.former_outputs:type_name -> gang.jobfs.FormerOutput
 	18, // 24: gang.jobfs.Tree.contested_directories:type_name -> gang.jobfs.ContestedDirectory
-	4,  // 25: gang.jobfs.FormerOutput.times:type_name -> gang.jobfs.TimeRange
-	21, // 26: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
-	3,  // 27: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
-	21, // 28: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	21, // 29: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	7,  // 30: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
-	21, // 31: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	21, // 32: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	23, // 33: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	3,  // 34: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
-	12, // 35: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 25: gang.jobfs.Tree.adopted_modes:type_name -> gang.jobfs.Entry
+	4,  // 26: gang.jobfs.FormerOutput.times:type_name -> gang.jobfs.TimeRange
+	21, // 27: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
+	3,  // 28: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
+	21, // 29: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	21, // 30: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	7,  // 31: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	21, // 32: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	21, // 33: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	23, // 34: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	3,  // 35: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	12, // 36: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
