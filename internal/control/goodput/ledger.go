@@ -53,6 +53,8 @@ type rankState struct {
 	sample *stragglerpb.RankSample
 	// callGap is the CPU time outside MPI since the last call.
 	callGap time.Duration
+	// callSeconds is Ledger.activitySeconds as of that call.
+	callSeconds [activityCount]float64
 	// mpiShare and directoryShare are the shares of the last sample's time in which the rank waited.
 	mpiShare, directoryShare float64
 }
@@ -62,8 +64,8 @@ type Ledger struct {
 	// closed holds everything but the open period.
 	closed *gangpb.TimeAccount
 	period period
-	// outageSegment has the latest interval of Outage in the period, or is nil.
-	outageSegment *segment
+	// activitySeconds is the time of each activity in which the ranks ran and progress was visible.
+	activitySeconds [activityCount]float64
 	// undecidedSeconds is the time of the latest intervals with MayBeStalled.
 	undecidedSeconds float64
 	slowdowns        slowdownMeter
@@ -71,10 +73,10 @@ type Ledger struct {
 	ranks []rankState
 	// guestPIDs has the last MPI process of each rank.
 	guestPIDs []uint64
-	// activity, isPaused and loadLevel are those of the latest interval.
-	activity  Activity
-	isPaused  bool
-	loadLevel int
+	// activity and isPaused are those of the latest interval, and quietLoadLevel that of the latest quiet one.
+	activity       Activity
+	isPaused       bool
+	quietLoadLevel int
 	// isProgressVisible and directoryShare are from the last survey of ranks.
 	isProgressVisible bool
 	directoryShare    float64
@@ -102,7 +104,7 @@ func (l *Ledger) Observe(sample *stragglerpb.RankSample) {
 	previous := rank.sample
 	elapsed := sample.ElapsedNanoseconds - previous.GetElapsedNanoseconds()
 	if sample.Epoch == 0 || previous.GetEpoch() != sample.Epoch || elapsed <= 0 {
-		*rank = rankState{sample: sample}
+		*rank = rankState{sample: sample, callSeconds: l.activitySeconds}
 		return
 	}
 	// Guests write the counters.
@@ -113,18 +115,11 @@ func (l *Ledger) Observe(sample *stragglerpb.RankSample) {
 	if rank.callGap += time.Duration(float64(elapsed) * min(1-rank.mpiShare, computeShare(sample.CpuNanoseconds-previous.CpuNanoseconds))); callCount > 0 {
 		rank.callGap = 0
 	}
-	if !l.isProgressVisible {
-		return
+	open, spansOutage := l.period.open, time.Duration(elapsed) >= MinOutage && l.activitySeconds[Outage] > rank.callSeconds[Outage]
+	if callCount > 0 {
+		l.addCalls(rank, float64(callCount))
 	}
-	if time.Duration(elapsed) >= MinOutage && l.outageSegment != nil {
-		l.outageSegment.totals[Outage].callCount += float64(callCount)
-		return
-	}
-	open := l.period.open
-	if open.totals[l.activity].callCount += float64(callCount); l.activity == Quiet {
-		open.loads[l.loadLevel].callCount += float64(callCount)
-	}
-	if l.isPaused {
+	if !l.isProgressVisible || l.isPaused || spansOutage {
 		return
 	}
 	// A wait for the CPU is a loss, and no computation.
@@ -135,6 +130,26 @@ func (l *Ledger) Observe(sample *stragglerpb.RankSample) {
 	if l.activity == Quiet {
 		l.slowdowns.observe(seconds, waitShare, rank.directoryShare, callCount, stepCount)
 	}
+}
+
+// addCalls divides a rank's calls among the activities since its previous ones. A long step ends in one activity, but may have run in another.
+func (l *Ledger) addCalls(rank *rankState, callCount float64) {
+	var seconds [activityCount]float64
+	var totalSeconds float64
+	for activity := range seconds {
+		seconds[activity] = l.activitySeconds[activity] - rank.callSeconds[activity]
+		totalSeconds += seconds[activity]
+	}
+	if rank.callSeconds = l.activitySeconds; !l.isProgressVisible {
+		return
+	}
+	if totalSeconds == 0 {
+		seconds[l.activity], totalSeconds = 1, 1
+	}
+	for activity := range seconds {
+		l.period.open.totals[activity].callCount += callCount * seconds[activity] / totalSeconds
+	}
+	l.period.open.loads[l.quietLoadLevel].callCount += callCount * seconds[Quiet] / totalSeconds
 }
 
 func (l *Ledger) surveyRanks() {
@@ -178,7 +193,7 @@ func (l *Ledger) Add(interval Interval) {
 			l.closePeriod()
 		}
 	}
-	l.activity, l.isPaused, l.loadLevel = interval.Activity, interval.IsPaused, getLoadLevel(interval.Load)
+	l.activity, l.isPaused = interval.Activity, interval.IsPaused
 	open := l.period.open
 	seconds, sum := interval.Duration.Seconds(), &open.totals[interval.Activity]
 	if interval.Wait == Stalled {
@@ -201,20 +216,22 @@ func (l *Ledger) Add(interval Interval) {
 	}
 	sum.seconds += seconds
 	sum.stallSeconds += stallSeconds
+	l.activitySeconds[interval.Activity] += seconds
 	if interval.Activity == Outage {
-		l.outageSegment, l.slowdowns.open = open, window{hasOutage: true}
+		l.slowdowns.open = window{hasOutage: true}
 		return
 	}
 	if open.runSeconds += seconds; interval.Activity == Quiet {
 		open.quietSeconds, open.loadSeconds = open.quietSeconds+seconds, open.loadSeconds+seconds*interval.Load
-		open.loads[l.loadLevel].seconds += seconds
+		l.quietLoadLevel = getLoadLevel(interval.Load)
+		open.loads[l.quietLoadLevel].seconds += seconds
 		isFirstPeriod := len(l.period.earlier) == 0
 		l.closed.UnexplainedSeconds += l.period.removeNewest(Quiet, l.slowdowns.add(seconds, len(l.ranks), isFirstPeriod))
 	}
 }
 
 func (l *Ledger) closePeriod() {
-	l.closed, l.period, l.outageSegment = l.closed.Add(l.period.computeAccount()), l.period.beginNext(), nil
+	l.closed, l.period = l.closed.Add(l.period.computeAccount()), l.period.beginNext()
 }
 
 // GetRunTime returns the TimeAccount.GetRunTime of ComputeAccount.

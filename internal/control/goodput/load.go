@@ -7,6 +7,8 @@ const (
 	cpusPerLevel   = 0.5
 	// The levels that give the rate have at least minUnloadedSeconds. In less, the job's jitter would count as a loss.
 	minUnloadedSeconds = 8
+	// They do not reach more than maxLevelDistance above those with minShortSeconds, since such a load does more harm than the jitter.
+	maxLevelDistance, minShortSeconds = 4, 3
 )
 
 // loadLevels divides quiet time by its load.
@@ -23,10 +25,15 @@ func (l *loadLevels) add(other *loadLevels) {
 
 // countUnloadedLevels returns how many of the lowest levels give the rate. One more than necessary covers a load on a boundary.
 func (l *loadLevels) countUnloadedLevels() int {
+	return min(l.findLevel(minUnloadedSeconds)+2, l.findLevel(minShortSeconds)+1+maxLevelDistance, loadLevelCount)
+}
+
+// findLevel returns the lowest level up to which there are minSeconds, or loadLevelCount.
+func (l *loadLevels) findLevel(minSeconds float64) int {
 	var seconds float64
 	for index, level := range l {
-		if seconds += level.seconds; seconds >= minUnloadedSeconds {
-			return min(index+2, loadLevelCount)
+		if seconds += level.seconds; seconds >= minSeconds {
+			return index
 		}
 	}
 	return loadLevelCount
