@@ -23,7 +23,7 @@ So a long pause is an overflow of staging memory, and the question is why a pres
 |---|---|---|
 | The goroutine that samples a rank's size also populated staging memory, for seconds. Growth then looked settled, and the size too small for a presave | The third row | Populating runs beside the sampling |
 | A presave was skipped whole if the disk could not hold it twice: 6.2 GB pending against 4.6 spare, on the disks of the full-size runs | 10.7 s with six ranks of 8 GB on separate machines, at 63f684ac | It saves as much as fits |
-| A slow host was still filling its memory at the presave | The fourth row had no presave at all | A host whose rank has grown by 256 MiB gets another |
+| A slow host was still filling its memory at the presave | The fourth row had no presave at all | A host whose rank has grown by 256 MiB gets another, also after prestaging |
 
 The rule about disks is younger than the full-size runs, so it is not their cause. **Their cause is not proven.** Their disks were busy for 17% of the freeze, which fits an overflow.
 
@@ -65,6 +65,11 @@ With two ranks whose sweeps took 15 s and 4 s, the faster had 983 to 997 of 1,17
 | 50 ms, 2 | First full cut: pause, ms | 169, 118, 109 | 109, 90, 93 |
 | | From its start to the pause, s | 38, 18, 18 | 18, 17, 18 |
 | | Later cuts: pause, ms | 121, 143, 134 | 55, 62, 52 |
+| 20 ms of sleep, 12; eight ranks of 2,600 MiB | First full cut: pause, ms | 224, 946, 1,003 | 68, 67, 79 |
+| | Later cuts: pause, ms | 72, 59, 79 | **73, 82, 105** |
+
+The eight ranks had staging memory for half of theirs, and 16 steps in a sweep. Eight ranks of 8 GB and their copies do not fit in that machine. Their later pauses may be 15 ms longer than before.
+The chunks that are unprotected ahead of the sweep would explain that, but it was not profiled.
 
 Later cuts store 1.02 times the changes in all cases. 1.6% of that is the index. With six ranks of 8 GB on separate machines, one run had a pause of 0.3 s, against 10.7 s, and stored 45 GiB for 44.7.
 
