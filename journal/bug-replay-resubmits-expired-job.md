@@ -13,5 +13,6 @@ The request ID also moves to the next run of a requeued job. A replay used to pr
 Rejected: a last call with which `sbatch` releases its jobs. A killed `sbatch` and one restored from 2566f39d never make it, and the leader cannot tell which cut is the first to follow it.
 
 Tests: `TestSubmitterKeepsTheResultOfARemovedJob`, `TestReplayedSubmissionOfARequeuedJobGetsItsNumber`, `TestChildStaysWhileItsSubmitterCanReplayTheCall`, `test/regression/workflows/replay-resubmits-expired-job`.
+The original script passed too, but its 1,000 jobs took from 50 s to over 400 s. The adopted one stops the restored `sbatch` and removes the job; `EXPIRE=1` restores the expiry.
 
 Cost: about 55 bytes of the submitter's record for each removed job, for the newest 10,000.

@@ -15,6 +15,7 @@ type batchLogTask struct {
 	hostTask
 	// settledIncarnation is the newest whose log its host lacks.
 	settledIncarnation uint64
+	lastError          string
 }
 
 // findUnsavedLogHost returns the live host that may have the only copy of the job's log, or nil.
@@ -55,7 +56,7 @@ func (c *Core) completeBatchLog(j *job, result CallResult) {
 	case code == codes.NotFound:
 		j.batchLog.settledIncarnation = j.GetIncarnation()
 	case result.Err != nil || len(result.Log.GetHolders()) != 1 || !c.isCurrentStore(result.Log.GetHolders()[0]):
-		j.batchLog.retryAt = c.uptime + taskRetryDelay
+		j.batchLog.retryAt, j.batchLog.lastError = c.uptime+taskRetryDelay, truncateText(status.Convert(result.Err).Message(), maxSummaryReasonLength)
 	default:
 		j.Checkpoint.Logs = result.Log
 		c.saveJob(j)

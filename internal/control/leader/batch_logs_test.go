@@ -49,7 +49,11 @@ func TestDrainMovesTheLogOfAFailedBatchJob(t *testing.T) {
 
 func TestDrainEndsIfTheHostHasNoLog(t *testing.T) {
 	h := newHarness(t, 3)
-	_, call := h.drainHostOfFailedBatchJob()
+	job, call := h.drainHostOfFailedBatchJob()
+	h.answer(call, leader.CallResult{Err: status.Error(codes.ResourceExhausted, "no room")})
+	h.advance(2 * time.Second)
+	h.expectJob(job, "failed", 1, "or the job is removed: no room")
+	call, _ = getOnlyCall[*gangpb.SaveLogRequest](h)
 	h.answer(call, leader.CallResult{Err: status.Error(codes.NotFound, "no log")})
 	h.advance(time.Second)
 	h.expectHostStates("drained ready ready")

@@ -211,6 +211,9 @@ func (c *Core) explainBlockedDrain(j *job) string {
 	if !slices.ContainsFunc(c.hosts, (*host).isDraining) {
 		return ""
 	}
+	if h := c.findUnsavedLogHost(j); h != nil && h.isDraining() {
+		return joinClauses(": ", fmt.Sprintf("the drain of host %s waits until that has saved this job's log, or the job is removed", h.name), j.batchLog.lastError)
+	}
 	for _, image := range iterateJobImages(j.Job) {
 		if !c.repair.needsRepair(image) {
 			continue

@@ -23,7 +23,11 @@ const (
 	maxScriptBytes = 4 << 20
 )
 
-var threadCountAssignment = regexp.MustCompile(`(^|[^${\w])` + threadCountVariable + `=|setenv\s+` + threadCountVariable + `|['"]` + threadCountVariable + `['"]\]\s*=[^=]`)
+var (
+	// threadCountAssignment matches every use of the variable but a shell's expansion, so that no form of an assignment is missed.
+	threadCountAssignment = regexp.MustCompile(`(^|[^${\w])` + threadCountVariable + `\b`)
+	sourceCommand         = regexp.MustCompile(`(?:^|[\s;&|(])(?:source|\.)[ \t]+([^\s;&|)]+)`)
+)
 
 // MarkDefaultThreadCount returns defaults with a record of their thread count, unless the user's environment replaces that.
 func MarkDefaultThreadCount(defaults, user []string) []string {
@@ -36,7 +40,7 @@ func MarkDefaultThreadCount(defaults, user []string) []string {
 }
 
 // RemoveDefaultThreadCount takes this process's environment, and returns it without a default thread count, for a step or job with cpuCount.
-// An assignment of the default's own value leaves no trace there, so the scripts that have started this process are searched for one.
+// An assignment of the default's own value leaves no trace there, so the scripts that have started this process are searched for the name.
 func RemoveDefaultThreadCount(environment []string, cpuCount int) []string {
 	value, _ := findValue(environment, threadCountVariable)
 	defaultValue, isMarked := findValue(environment, defaultThreadCountVariable)
@@ -56,22 +60,21 @@ func findValue(environment []string, name string) (value string, isSet bool) {
 	return "", false
 }
 
-// isAssignedByAncestor searches the arguments of each ancestor, and the files that its first ones name.
+// isAssignedByAncestor searches the arguments of each ancestor, its script, and the files that these source.
 func isAssignedByAncestor() bool {
 	const scriptArgumentCount = 4
 	for pid := os.Getppid(); pid > 1; {
-		directory := "/proc/" + strconv.Itoa(pid)
-		commandLine, _ := os.ReadFile(directory + "/cmdline") // The process may have exited.
-		for index, argument := range strings.Split(string(commandLine), "\x00") {
-			if threadCountAssignment.MatchString(argument) {
-				return true
-			}
-			if !filepath.IsAbs(argument) {
-				argument = directory + "/cwd/" + argument
-			}
-			if index > 0 && index < scriptArgumentCount && hasAssignment(argument) {
-				return true
-			}
+		process := "/proc/" + strconv.Itoa(pid)
+		// The process may have exited.
+		commandLine, _ := os.ReadFile(process + "/cmdline")
+		environment, _ := os.ReadFile(process + "/environ")
+		initialDirectory, _ := findValue(strings.Split(string(environment), "\x00"), "PWD")
+		search := scriptSearch{directories: []string{process + "/cwd", initialDirectory, os.Getenv("SLURM_SUBMIT_DIR")}, isSearched: map[string]bool{}}
+		arguments := strings.Split(string(commandLine), "\x00")
+		// bash and dash keep their script open under these descriptors.
+		scripts := append([]string{process + "/fd/255", process + "/fd/10"}, arguments[1:min(len(arguments), scriptArgumentCount)]...)
+		if search.searchText([]byte(strings.Join(arguments, "\n"))) || slices.ContainsFunc(scripts, search.searchFile) {
+			return true
 		}
 		stat, _ := proctree.ReadStat(pid)
 		pid = stat.ParentPID
@@ -79,10 +82,30 @@ func isAssignedByAncestor() bool {
 	return false
 }
 
-func hasAssignment(path string) bool {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > maxScriptBytes {
-		return false
-	}
-	text, _ := os.ReadFile(path) // An unreadable file is no script that runs.
-	return bytes.Contains(text, []byte(threadCountVariable)) && threadCountAssignment.Match(text)
+// scriptSearch looks for threadCountAssignment. It tries a relative path in each of directories.
+type scriptSearch struct {
+	directories []string
+	isSearched  map[string]bool
+}
+
+func (s scriptSearch) searchText(text []byte) bool {
+	return threadCountAssignment.Match(text) || slices.ContainsFunc(sourceCommand.FindAllSubmatch(text, -1), func(match [][]byte) bool {
+		name := os.ExpandEnv(strings.NewReplacer(`"`, "", "'", "", "~/", "$HOME/").Replace(string(match[1])))
+		return s.searchFile(name)
+	})
+}
+
+func (s scriptSearch) searchFile(name string) bool {
+	return slices.ContainsFunc(s.directories, func(directory string) bool {
+		path := name
+		if !filepath.IsAbs(path) {
+			path = directory + "/" + name
+		}
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > maxScriptBytes || s.isSearched[path] {
+			return false
+		}
+		s.isSearched[path] = true
+		text, _ := os.ReadFile(path) // An unreadable file is no script that runs.
+		return !bytes.Contains(text, []byte{0}) && s.searchText(text)
+	})
 }

@@ -1,6 +1,7 @@
 package mpienv
 
 import (
+	"os"
 	"slices"
 	"testing"
 )
@@ -22,10 +23,23 @@ func TestOnlyADefaultThreadCountIsRemoved(t *testing.T) {
 func TestAssignmentsOfTheThreadCountAreRecognized(t *testing.T) {
 	for text, expected := range map[string]bool{
 		"export OMP_NUM_THREADS=1": true, "OMP_NUM_THREADS=1 sbatch model.sh": true, "setenv OMP_NUM_THREADS 1": true, `os.environ["OMP_NUM_THREADS"] = "1"`: true,
-		"echo $OMP_NUM_THREADS": false, "echo $OMP_NUM_THREADS=x": false, "MY_OMP_NUM_THREADS=1": false, `os.environ["OMP_NUM_THREADS"] == "1"`: false,
+		"echo $OMP_NUM_THREADS": false, "echo $OMP_NUM_THREADS=x": false, "MY_OMP_NUM_THREADS=1": false, `env={"OMP_NUM_THREADS": "1"}`: true,
 	} {
 		if actual := threadCountAssignment.MatchString(text); actual != expected {
 			t.Errorf("%q is an assignment: %t, expected %t", text, actual, expected)
 		}
+	}
+}
+
+func TestSourcedFilesAreSearchedForAnAssignment(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv("SETTINGS", directory)
+	for name, text := range map[string]string{"job.sh": "cd run; . ./job.sh; source \"$SETTINGS/site.sh\"\n", "site.sh": "export OMP_NUM_THREADS=1\n"} {
+		if err := os.WriteFile(directory+"/"+name, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if search := (scriptSearch{directories: []string{"/nonexistent", directory}, isSearched: map[string]bool{}}); !search.searchFile("job.sh") {
+		t.Error("the assignment in the sourced file was not found")
 	}
 }

@@ -70,7 +70,7 @@ func (r *Rank) releaseMemoryPool() {
 // hasScriptLostAProcessLocked reports whether the kernel has killed a process of sbatch's script at the memory limit, and not one of a task.
 // Slurm fails such a job whatever its exit code.
 func (r *Rank) hasScriptLostAProcessLocked(m *member) bool {
-	return r.getSpec().GetSlurm() != nil && m.rank == 0 && m.wasOOMKilledLocked() && m.countRecordedTaskFailures() == 0
+	return r.getSpec().GetSlurm() != nil && m.rank == 0 && m.wasOOMKilledLocked() && (m.timing.HasNoKilledTask() || m.countRecordedTaskFailures() == 0)
 }
 
 func (r *Rank) describeAllocation() step.Allocation {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,9 +33,11 @@ var runClock = runclock.NewFileClock(guest.GetTimingPath(0))
 
 // server starts the tasks of one slot.
 type server struct {
-	timingPath  string
-	failureMu   sync.Mutex
-	termination termination
+	timingPath string
+	failureMu  sync.Mutex
+	// hasKilledTask is set once a task has ended by a SIGKILL that was not from this server.
+	hasKilledTask atomic.Bool
+	termination   termination
 	// flushRequests takes a channel, which is closed once the received signals are recorded.
 	flushRequests chan chan struct{}
 	// tasks has a key for each *task that has started and not ended.
@@ -65,6 +68,7 @@ func runServer(allocation Allocation, slot int, script []string) error {
 		<-s.stopped
 	}
 	s.killLeftovers(allocation.Layout, slot)
+	s.recordKills()
 	return exitWithStatus(status)
 }
 

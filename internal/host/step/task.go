@@ -36,6 +36,8 @@ type task struct {
 	outputs [2]*os.File
 	// isDone is set once the task has exited and its streams are closed. What it has left is then not killed.
 	isDone atomic.Bool
+	// isKilled is set once this server has sent SIGKILL.
+	isKilled atomic.Bool
 	// signals are those from the launcher that deliverSignals has not sent yet.
 	signals     chan syscall.Signal
 	termination termination
@@ -170,6 +172,7 @@ func (t *task) kill() {
 	if t.isDone.Load() {
 		return
 	}
+	t.isKilled.Store(true)
 	_ = unix.Kill(-t.pid, unix.SIGKILL) // All may have exited.
 	killProcesses(func(pid int) bool { return isInSession(pid, t.pid) })
 	// A process that has left the session may keep the streams open.
@@ -192,6 +195,9 @@ func (t *task) wait(s *server, spec *taskSpec) {
 		close(streamsClosed)
 	}()
 	status := s.reapTask(t.pid)
+	if isKillStatus(status) && !t.isKilled.Load() {
+		s.hasKilledTask.Store(true)
+	}
 	if status != 0 {
 		t.report(taskReport{Exit: t.pmi.describeExit(status)})
 	}

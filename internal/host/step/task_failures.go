@@ -36,6 +36,20 @@ func (s *server) recordTaskFailure() {
 	guest.RecordTaskFailure(s.timingPath)
 }
 
+// isKillStatus also holds for a shell that passes on the status of a killed child.
+func isKillStatus(status syscall.WaitStatus) bool {
+	return status.Signal() == syscall.SIGKILL || status.ExitStatus() == signalExitCodeBase+int(syscall.SIGKILL)
+}
+
+// recordKills lets the agent tell whether a kill at the memory limit has hit the script or a task.
+func (s *server) recordKills() {
+	s.failureMu.Lock()
+	defer s.failureMu.Unlock()
+	if !s.hasKilledTask.Load() {
+		guest.RecordNoKilledTask(s.timingPath)
+	}
+}
+
 // HasUnreapedFailure reports whether a task of the server whose host PID is serverPID has failed and is a zombie.
 func HasUnreapedFailure(serverPID int) bool {
 	return slices.ContainsFunc(ListSlotProcesses(serverPID).Tasks, isFailedZombie)
