@@ -84,6 +84,15 @@ Irregular writes, by a program without MPI: 3,000 MiB, 40% dirty, bursts of 12 t
 | A random array each time | 1.02 | 106; 102 | 402; 416 |
 | 40% of every 2 MiB | 1.02 | **907; 449** | 1,792; 1,796, of 3,000 |
 
+## At full size
+
+The first full cut of 256 ranks of 8 GB, at ddf62223, in one run: the hosts froze in 0.25 s at the median, 0.38 s at 90%, and 0.6 s at most, **but for one that took 4.2 s**. The pause was 4.8 s.
+
+1. An outage had paused the ranks while they filled their memory, so their growth seemed to have ended. The cut began with two full hosts, and the others waited 63 s for those presaves. It now waits for 5.5 s after an outage.
+2. The slow host had received 4.4 GB of those presaves. It then left half of its remaining disk to second copies, and so presaved only 1.6 GB. Copies that have arrived now count as part of that half.
+
+Both fixes have unit tests, and have not run at that size. Presave steps remain sequential, so a host that is still filling its memory after an eighth of the interval waits for the others' presaves.
+
 ## Costs, and what remains
 
 - **A cut of a rank with slow steps begins one sweep before its pause, and the first full one two.** A periodic cut starts earlier by as much. A requested checkpoint, a publication and the first full commit come later.

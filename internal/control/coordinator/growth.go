@@ -17,6 +17,8 @@ const (
 	minGrowthBytes    = 64 << 20
 	growthSettleTime  = 1500 * time.Millisecond
 	growthWaitDivisor = 8
+	// Ranks that an outage has paused seem settled, and their hosts read their size only at this interval until they grow again.
+	maxMemorySampleInterval = 4 * time.Second
 )
 
 // memoryGrowth follows the peaks of the ranks' memory, so memory that is freed and filled again causes no cut.
@@ -28,6 +30,8 @@ type memoryGrowth struct {
 	savedBytes uint64
 	// outgrownTime is when the ranks outgrew that checkpoint, and growthTime that of their latest growth.
 	outgrownTime, growthTime time.Time
+	// outageTime is that of the latest sample during an outage.
+	outageTime time.Time
 }
 
 func (g *memoryGrowth) isOutgrown() bool { return g.totalBytes > outgrowthFactor*g.savedBytes }
@@ -35,6 +39,9 @@ func (g *memoryGrowth) isOutgrown() bool { return g.totalBytes > outgrowthFactor
 // observeGrowth takes a sample of one of the job's ranks.
 func (c *Coordinator) observeGrowth(sample *stragglerpb.RankSample) {
 	g := &c.schedule.growth
+	if c.isInOutage() {
+		g.outageTime = c.now
+	}
 	if c.job.Spec.IsBatch() || sample.MemoryBytes < g.peakBytes[sample.Rank]+minGrowthBytes {
 		return
 	}
@@ -69,6 +76,7 @@ func (c *Coordinator) getCutTime() time.Time {
 		return s.dueTime
 	}
 	settledTime := getEarliest(s.growth.growthTime.Add(growthSettleTime), s.growth.outgrownTime.Add(c.getInterval()/growthWaitDivisor))
+	settledTime = getLatest(settledTime, s.growth.outageTime.Add(maxMemorySampleInterval+growthSettleTime))
 	if len(c.job.Checkpoint.GetRanks()) == 0 {
 		return getLatest(settledTime, getEarliest(s.dueTime, s.startTime.Add(minFirstCutDelay)))
 	}

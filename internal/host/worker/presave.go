@@ -8,6 +8,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
 // minPresaveShortfall is the lack of staging memory from which a presave is worth its delay of the cut.
@@ -123,11 +124,17 @@ func (j *job) presaveImages(current *operation, command *workerpb.Command, resul
 }
 
 // measureSpareBytes returns how much a presave may store, so that the cut fits even if it replaces every presaved page.
-// A host that stores second copies leaves half of its free space to them.
+// A host that stores second copies leaves half of its free space to them. Those that an earlier Presave step has sent are part of that half.
 func (j *job) measureSpareBytes(current *operation, plan *gangpb.CheckpointPlan) uint64 {
 	_, freeBytes := j.config.Store.GetUsage()
 	if slices.Contains(plan.RankReplicas, j.config.Name) || len(j.config.Store.ListJobs()) > 1 {
-		freeBytes /= 2
+		var ownImages []*store.Image
+		for _, series := range current.series {
+			if series.images.base != nil {
+				ownImages = append(ownImages, series.images.base)
+			}
+		}
+		freeBytes = min(freeBytes, (freeBytes+j.config.Store.CountProvisionalBytes(j.id, ownImages))/2)
 	}
 	return freeBytes - min(freeBytes, current.changedBytes)
 }

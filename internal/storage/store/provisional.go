@@ -1,6 +1,9 @@
 package store
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // provisionalImage is an image that no checkpoint has, but whose blocks the lineage's next image inherits: that of a
 // presave, or of an aborted cut. Its loss only makes the next Replicate send those blocks again. So it is never
@@ -20,6 +23,33 @@ func (i *Image) PinProvisionally(ctx context.Context, generation Generation) err
 func (i *Image) ReplicateProvisionally(ctx context.Context, address string, generation Generation) error {
 	_, err := i.replicateTo(ctx, address, generation, true)
 	return err
+}
+
+// CountProvisionalBytes returns by how much the provisional images of a job exceed the largest pinned images of their
+// lineages. It omits the lineages of excluded.
+func (s *Store) CountProvisionalBytes(jobID string, excluded []*Image) (byteCount uint64) {
+	for _, l := range s.listLineages() {
+		if l.job.id == jobID && !slices.ContainsFunc(excluded, func(i *Image) bool { return i.lineage == l }) {
+			byteCount += l.countProvisionalPages() * pageSize
+		}
+	}
+	return byteCount
+}
+
+func (l *lineage) countProvisionalPages() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.provisional == nil {
+		return 0
+	}
+	var pinnedCount uint64
+	for _, r := range l.roots {
+		if r.isPinned {
+			pinnedCount = max(pinnedCount, r.top.dataPageCount)
+		}
+	}
+	pageCount := l.provisional.root.top.dataPageCount
+	return pageCount - min(pageCount, pinnedCount)
 }
 
 // setProvisionalLocked replaces the provisional image with r, unless that has a higher generation.

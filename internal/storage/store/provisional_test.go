@@ -38,6 +38,9 @@ func TestPinReleasesThePresavedPagesThatItReplaces(t *testing.T) {
 	presaved := primary.writeDense(t, mebibyte)
 	checkNoError(t, presaved.PinProvisionally(t.Context(), Generation{1, 2}))
 	checkNoError(t, presaved.ReplicateProvisionally(t.Context(), replica.address, Generation{1, 2}))
+	if own, other := primary.CountProvisionalBytes(testJob, []*Image{presaved.Image}), replica.CountProvisionalBytes(testJob, nil); own != 0 || other != mebibyte {
+		t.Errorf("the stores count %d and %d provisional bytes of other hosts, expected 0 and %d", own, other, mebibyte)
+	}
 	saved := primary.write(t, presaved, "", change{data: generateData(newRandom(2), mebibyte)})
 	presaved.Close()
 	checkNoError(t, saved.Pin(t.Context(), Generation{1, 2}))
