@@ -21,7 +21,7 @@ const (
 	minTemporaryBytes = chunkSize / 8 * 7
 )
 
-// PageMatcher reports whether an image has page at offset.
+// PageMatcher reports whether an image has page at offset. It may wait for another host, so calls overlap as reads do.
 type PageMatcher func(ctx context.Context, page []byte, offset uint64) bool
 
 // KeptPages holds memory of ended processes, of which some pages equal those of an image. It does not know
@@ -95,7 +95,7 @@ func uniteUnsorted(extents []sparse.Extent) pageSet {
 func (k *KeptPages) selectStagedBatches(ctx context.Context, pid int, matches PageMatcher) (selected []releasedBatch) {
 	batches := k.pool.acquireReleasedBatches(pid)
 	isSelected := make([]bool, len(batches))
-	_ = runInParallel(ctx, countCopyWorkers(), len(batches), func(ctx context.Context, index int) error {
+	_ = runInParallel(ctx, sparse.ParallelReadCount, len(batches), func(ctx context.Context, index int) error {
 		released := batches[index]
 		isSelected[index] = !slices.ContainsFunc(selectSamples(released.pages), func(sample sparse.Extent) bool {
 			page := released.data[released.pages.countBytesWithin(newExtent(0, sample.Offset)):][:pageSize]
@@ -127,7 +127,7 @@ func (k *KeptPages) addUnchangedChunks(ctx context.Context, process Predecessor,
 	}
 	for round := range slices.Chunk(chunks, keepRoundChunkCount) {
 		replaced := make([]pageSet, len(round))
-		_ = runInParallel(ctx, countCopyWorkers(), len(round), func(ctx context.Context, index int) error {
+		_ = runInParallel(ctx, sparse.ParallelReadCount, len(round), func(ctx context.Context, index int) error {
 			pages, sample := round[index], make([]byte, pageSize)
 			if !slices.ContainsFunc(selectSamples(pages.subtractSorted(staged)), func(page sparse.Extent) bool {
 				return space.readPages(pageSet{page}, sample) == nil && matches(ctx, sample, regionOffset+page.Offset)

@@ -3,7 +3,9 @@ package memory
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -40,5 +42,28 @@ func TestKeptPagesHoldUnchangedChunksWithinThePool(t *testing.T) {
 		if keptCount != expectedCount || len(f.pool.free) != poolChunkCount {
 			t.Errorf("with %d changed chunks, %d were kept and %d blocks are free, expected %d and %d", changedCount, keptCount, len(f.pool.free), expectedCount, poolChunkCount)
 		}
+	}
+}
+
+// After a move, the image's index is on other hosts, and each match costs a round trip.
+func TestMatchesOfKeptPagesOverlap(t *testing.T) {
+	const chunkCount = sparse.ParallelReadCount
+	f := newFixture(t, withTracking, chunkSize)
+	mapping := Mapping{Start: arenaStart, End: arenaStart + chunkCount*chunkSize}
+	f.mapAnonymous(mapping.Start, mapping.End-mapping.Start)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var callCount atomic.Int64
+	kept := NewKeptPages(f.pool)
+	defer kept.Release()
+	kept.Add(ctx, Predecessor{PID: f.process.Pid, Region: testRegion, Addresses: []sparse.Extent{mapping.getExtent()}}, func(context.Context, []byte, uint64) bool {
+		if callCount.Add(1) == chunkCount {
+			cancel()
+		}
+		<-ctx.Done()
+		return true
+	})
+	if callCount.Load() != chunkCount {
+		t.Errorf("%d matches were in progress at once, expected %d", callCount.Load(), chunkCount)
 	}
 }
