@@ -1,5 +1,7 @@
 # The lab's job at its full size
 
+Four runs did not finish. [The fifth](#the-fifth-run) did.
+
 ## Questions
 
 256 ranks of 8 GB need 2 TB of memory and about 5.7 TB of disk. One machine with 125 GB holds a dozen such ranks, so only separate machines can answer:
@@ -122,7 +124,7 @@ The last hosts had 1.8 to 2.1 of their 4 cores stolen. In the fourth run a host 
 - **I ended the third run by mistake.** I stopped one rank with SIGSTOP, so that the job would outlast its save, and a stopped main process cannot be saved.
 - I gave the machines back when the rest of the budget could no longer cover plain MPI's run. All runs on this page since the first used about 780 core-hours.
 
-## What stands in the way
+## What stood in the way of those runs
 
 | Obstacle | Measurement | Next step |
 |---|---|---|
@@ -140,3 +142,88 @@ The space check of 86377d15 has not run at this size.
 1. On nine machines first: does that sequence end with plain MPI's output on these disks, with default flags? One machine has too little disk for six such ranks, and no independent links.
    Are machines of one or two cores fast enough as hosts for copies?
 2. At full size: does it end with verified output, and where does its time go beside plain MPI?
+
+## The sequence on nine and on 29 machines
+
+`night --shape full --runs sequence`, with default flags of `gang`. Each run ended with the output that plain MPI gave with `--defer-memory`. Times are seconds until half, 90% and all hosts had finished.
+
+| Commit | Ranks | Median link, MiB/s | Presave | Pause | First save | Second save | Move; its blackout | Restore |
+|---|---|---|---|---|---|---|---|---|
+| 63f684ac | 6 | 157 | 4, 65, 65; most hosts skipped it | **10.7**, then 0.7 | 79, 95, 95 | 32, 85, 85 | 63; 25 | 12 |
+| 719bf30f | 6 | 162 | 37, 43, 43 | 0.26, then 0.18 | 31, 58, 58 | 25, 78, 78 | 66; 31 | 14 |
+| f8525eb9 | 24 | 209 | 45, 49, 60 | 0.21, then 0.17 | 23, 52, 98 | 28, 55, 77 | 61; 29 | 12 |
+
+- The pause of seconds was an overflow of staging memory, after a presave that lack of disk space had canceled: [sweep-windows](sweep-windows.md).
+- All three moves were automatic, under 80% of real-time load on all CPUs, and took 1.3 to 1.7 times the image's time on the median link. A fourth, in the first run, was started by the job's own save traffic and aborted after 30 s.
+  In the later runs the policy waited about a minute before it expected the noise to outlast a move.
+- The four redirections in the first saves all lost time. The dips that caused them were stalls of a virtual disk, of 10 to 40 s, and a redirected image is sent whole.
+- The standby fetched the lost rank's image within the wait of 60 s each time. The remaining 12 s are mostly the first touch of 7.5 GiB, which takes plain MPI 11 to 24 s there.
+- A repair [outlived an outage](bug-repair-outlives-outage.md). A machine of two cores took copies at about 80 MiB/s. The one of one core got none, so that question is open.
+
+## The fifth run
+
+`night --shape full --spares 27 --runs sequence,quiet --episode-duration 200s --reference-duration 35s --seed 5` at ddf62223, with default flags of `gang`, once.
+It had 263 hosts of 4 cores, 16 GiB and 23.7 GiB of free disk, and 20 of 2 cores for copies. With all hosts at once, the median link carried 129 MiB/s and the slowest 22. 21 machines had over one of their 4 cores stolen on average, and up to 2 at times.
+It used about 480 core-hours, and the three smaller runs 46.
+
+**The job finished.** It committed three checkpoints, moved a rank, waited out an outage of 15 s and three shorter ones that the network caused, and lost a host during a save. It was never held, and no cut aborted without a fault.
+**Its whole output equals that of plain MPI**, which 256 ranks with `--defer-memory` computed on one machine of 32 cores in 429 s. That includes the checksum of all 2 TB of memory; the SHA-256 begins with d805347af752e1fd.
+
+### Where its time went
+
+It took 1,131 s for 640 steps. The limit is plain MPI on the same machines: 24 to 37 s until the first step, 13 to 18 s for that step, and 639 steps of 616 to 830 ms, or **430 to 585 s**. Its goodput was thus **0.38 to 0.52**, with one host failure in 19 minutes.
+
+| Part | s |
+|---|---|
+| Launch, until rank 0 had filled its memory | 58 |
+| 640 quiet steps of 746 ms | 478 |
+| The failure: 373 s of rolled-back time, which include the move and the outage, 60 s of waiting, and the restore | 503 |
+| Slower steps and pauses during the first full checkpoint | 82 |
+| Others, and the end | 10 |
+
+The limit of a phase is its bytes at the median link's rate; the slowest link needs 5.9 times as long. The other columns are as [above](#where-the-time-goes).
+
+| Phase | Limit | Half | 90% | Last | Waiting | CPU: ranks, gang, other, stolen | Link busy | Disk busy | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|
+| Build the VMs | 0.002 | 1.72 | 1.78 | 1.94 | 30% | 0.01, 0.05, 0.11, 0.14 | 0% | 0% | No tail |
+| Second cut, presave of 4.3 GiB, from each host's own start | 34 | 95 | 150 | **250** | 53% | 0.87, 0.35, 0.40, 0.42 | 17% | 3% | A slower machine: 1.7 cores stolen, 19 MiB/s. All but two hosts also started 63 s late |
+| Its prestaging, one sweep | 21 | 21.5 | 21.6 | 22.5 | | | 0% | 0% | No tail |
+| Its freeze | 0.002 | 0.25 | 0.38 | **4.24** | 52% | 0.50, 0.24, 0.27, 0.46 | 0% | 0% | More work: one host had presaved too little. The next took 0.6 s |
+| Its save of 3.3 GiB | 26 | 57 | 112 | **183** | 41% | 0.94, 0.34, 0.46, 0.52 | 24% | 6% | A slower machine: 1.8 cores stolen, 18 MiB/s |
+| Third cut, freeze and capture | 0.004 | 0.41 | 0.52 | 1.13 | 55% | 0.55, 0.28, 0.33, 0.45 | 1% | 0% | A slower machine: 2.1 cores stolen |
+| Its save of 3.0 GiB | 24 | 49 | 119 | **246** | 49% | 0.94, 0.29, 0.44, 0.48 | 21% | 5% | More work: a redirection after 125 s sent the whole image. The next host took 175 s, at 18 MiB/s |
+| Fourth cut, freeze and capture, during the move | 0.004 | 0.72 | 1.09 | 2.01 | 42% | 0.39, 0.75, 0.28, 0.37 | 0% | 31% | More work on all hosts: a cut during a move has no prestaging |
+| Its save, which the failure aborted | 24 | 42 | 84 | 143 | 42% | 0.69, 0.39, 0.49, 0.46 | 29% | 10% | A slower machine: 2.0 cores stolen |
+| `gang migrate` of one rank | 59 | | | 107 | | | 53 to 108% | 3% | The destination had 2 cores stolen. The blackout was 11.3 s, and 31 were predicted |
+| Restore | 0 from memory | 9.8 | 13.2 | **67.2** | 26% | 0.00, 1.24, 0.20, 0.31 | 0% | 22% | More work: the moved rank's image was on other hosts. The next host took 25 s, and the lost rank 20 |
+
+| A step, ms | Steps | Typical | Mean | Slowest 1% |
+|---|---|---|---|---|
+| Plain MPI before | 22 | 785 | 830 | 1,956 |
+| `gang`, without a save | 54 | 711 | 746 | |
+| Plain MPI after | 36 | 570 | 616 | 1,762 |
+| `gang`, all steps that were run, nearly all during a save | 976 | 849 | | 1,933 |
+
+- **The quiet step of `gang` lies between those of plain MPI before and after it.** Plain MPI alone drifted by 27% in 20 minutes, which is as much as the earlier 744 against 586 ms. So that difference needs no cause in `gang`, and these samples cannot exclude a cost of 10%.
+  A guess that a rank's raised CPU weight starves the tunnel was not supported on nine machines: the weight was rarely raised, and the tunnel waited no longer then.
+- **The job saved all the time.** A save took 183 to 247 s, so the next cut was due at each commit. Steps during a save took 1.2 times the quiet one.
+- **The noise caused no move, and rightly.** It slowed the job by 10 to 26% for 200 s, about what the predicted 27 s of blackout would have cost. So the move was requested, and an automatic move has not finished at this size.
+- **Reported goodput was 0.53, and the disturbed ratio 0.45.** The job had no quiet step before its first save, so that save's slowdown was reported as 8 s instead of 82.
+- There were 54 redirections, of which 11 were the return from a trial. The fullest disk had 0.2 GB left, and the median one 2.6.
+- The benchmark printed a goodput of 0.755, because its reference included plain MPI's first step. It now omits that step.
+
+### What stands in the way now
+
+| Target | Measurement | Obstacle, and the next step |
+|---|---|---|
+| 90% of the hosts within 2 times their bytes' time | Half at 1.8 to 2.8 times the median link's limit, 90% at 3.5 to 5.0 | The slowest machines send near their own limit. The others get 50 to 75 MiB/s whatever their link, probably from the pacing of noisy paths. That is unconfirmed |
+| The last within 1.5 times the 90%, or 1.3 times its own limit | 1.6 to 2.1 times the 90%. The slow writers were at about 1.2 times the slowest link's limit | A slow writer can only be left. A tenth of the hosts were slow, and seven were spare. Late redirections still lose |
+| A pause of 1 s | 4.8 s, 1.1 s, and about 2 s during a move | The first had [a cause that is fixed](sweep-windows.md), with unit tests only. The second is the stolen CPUs of one host. The third lacks prestaging |
+| Filled memory is committed within twice its link time | 502 s after the first step; the slowest link needs 346 | 63 s were a cut that began before the ranks were full, which is fixed. The presave and the save each wait for their own slowest host, so a presave that only waits for the local disk would commit sooner, with an older cut |
+| 3 s + 1.2 `T` for a move | 107 s, with `T` of 59 s on the median link | The destination was one of the slow machines, and nothing tells the leader that before it has been measured |
+| Steps during a save at 1.05 | 1.2 | The tunnels use the ranks' machines' CPUs, and a step is 80 messages in sequence |
+| A restore | 67 s, against 13 for 90% | 27 s were [serial reads of the index](bug-rollback-after-move-reads-index-serially.md), which are fixed. 40 s loaded 3 GiB that nothing had fetched, since the standby serves only ranks that change their host |
+
+## A question for ten machines
+
+Does the pacing of noisy paths bound the typical host's save? A build that limits such a path only by its window alternates with the normal one. One machine has no such paths.

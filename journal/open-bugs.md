@@ -74,7 +74,7 @@ These are in addition to the README's list. Most are known only from reading the
 | Steps | A static `mpirun` is not replaced. A small step can overtake a waiting one without limit |
 | Outages | A stream whose receive window was full can stay idle for as long as the outage lasted. Before Linux 6.15, an agent that stalls for 3 s in an outage can cost a restart. The standby fetches no job directory for a lost coordinator. An overloaded host can be evicted although it is healthy |
 | Faulty hosts | A job whose coordinator's disk has recovered from a stall can still roll back, because its saves are refused until the quarantine ends. A job rolls back if its ranks are blocked in a write to a faulty disk, or its files there are unreadable or exceed `staging_memory`. A job that has written over an eighth of the disk's reserve can get `ENOSPC` while a save fills the disk. A link that is slow only for small messages or single hosts is not found |
-| Saves | The pause of 256 large ranks after a presave took 18 s: [measurements](full-size-job.md#what-stands-in-the-way). A redirected copy can be in its writer's rack |
+| Saves | The pause of 256 large ranks after a presave took 18 s: [measurements](full-size-job.md#what-stands-in-the-way-now). A redirected copy can be in its writer's rack |
 | Stalls | Not reported: ranks with spinning threads, and a step in which a rank waits in `MPI_Finalize`. A commit within 0.4 s of a stall's start counts as before it |
 | Reported goodput | In `dense`, it was 0.045 below the measured one in one of six runs under noise, and within 0.012 in the others |
 | Moves | A loss below 20% causes no move during a save, which lasted 50 s in one run. Ranks whose first checkpoint needs no presave send all their memory in a direct move until the second. On slow links, a direct move is prepared and then aborted. [The measurements](goodput-under-noise.md) |

@@ -97,10 +97,11 @@ func (r runResult) listDisturbances(job jobResult) (ranges []timeRange) {
 	return ranges
 }
 
-// listQuietSeconds returns the lengths of the steps that overlap no disturbance.
+// listQuietSeconds returns the lengths of the steps that overlap no disturbance. It omits the first, which waits
+// for the slowest rank to fill its memory.
 func (r runResult) listQuietSeconds(job jobResult) (seconds []float64) {
 	disturbances := r.listDisturbances(job)
-	for index := 1; index < len(job.steps); index++ {
+	for index := 2; index < len(job.steps); index++ {
 		start, end := job.steps[index-1], job.steps[index]
 		if !slices.ContainsFunc(disturbances, func(d timeRange) bool { return start.Before(d.end) && d.start.Before(end) }) {
 			seconds = append(seconds, end.Sub(start).Seconds())
