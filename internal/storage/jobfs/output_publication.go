@@ -209,6 +209,12 @@ func orderEntries(planned []*plannedEntry, finder *changeFinder) {
 	for entry, node := range finder.files {
 		linkedInputs[node] = entry.LinkedInput
 	}
+	// A new name of a published file becomes a link of that, if nobody has changed it.
+	for _, e := range planned {
+		if e.IsOmitted && !e.isPending && linkedInputs[e.node] == nil && len(e.node.Links) > 1 && dirformat.IsRegular(e.Mode) && e.node.closeState.changeSequence <= e.sequence {
+			linkedInputs[e.node] = &jobfspb.Entry{Path: e.Path, Mode: e.Mode, Size: e.Size, ModificationTime: e.ModificationTime}
+		}
+	}
 	for index, e := range planned {
 		if finder.Changes.Entries[index], e.Sequence = e.Entry, e.sequence; !dirformat.IsRegular(e.Mode) {
 			continue

@@ -28,8 +28,8 @@ type baseQuery struct {
 	// publishedSequence, if not 0, makes the examination of name follow that publication. bypassesCache makes it ask the file server for every component.
 	publishedSequence uint64
 	bypassesCache     bool
-	// checksMark sets baseResult.lacksMark.
-	checksMark bool
+	// markedPath, if set, is the local path of the mark that baseResult.lacksMark describes.
+	markedPath string
 }
 
 type baseResult struct {
@@ -135,7 +135,7 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 		maps.DeleteFunc(whiteouts, func(name string, whiteout *jobfspb.Whiteout) bool {
 			return !s.isArrivedDirectory(path.Join(truePath, name), entries[name], whiteout)
 		})
-		lacksMark := query.checksMark && s.config.Base.LacksMark(s.ctx, path.Join(truePath, query.name), s.inputID)
+		lacksMark := query.markedPath != "" && s.config.Base.LacksMark(s.ctx, path.Join(truePath, query.name), query.markedPath, s.inputID)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		result.lacksMark = lacksMark

@@ -17,7 +17,11 @@ import (
 // changed or removed the file, the copy is superseded: the job's state forgets the path, and an ordinary base link takes its place.
 // See journal/live-base.md.
 
-const permissionBits = 0o777
+const (
+	permissionBits = 0o777
+	// maxAdoptedModeCount bounds Tree.adoptedModes, of which a resume needs those after its checkpoint.
+	maxAdoptedModeCount = 1 << 12
+)
 
 // isPublishedVersion reports whether n has not changed since watchPublishedFiles selected it.
 func (n *Inode) isPublishedVersion() bool {
@@ -92,8 +96,11 @@ func (l *Link) isSupersededBy(status *livebase.Status) bool {
 	switch {
 	case status == nil, node.hasOnlyAppends() && !node.hasPermissionsOf(status): // With other permissions than its input, the next append would replace the file.
 		return true
-	case l.IsInput && (node.Version == 0 || len(node.Links) > 1) && l.Parent.isWhitedOut(l.Name, status):
-		// A publication writes no contents for a change of attributes, or for a hard link that was found after its file was published.
+	case l.IsInput && node.Version == 0, len(node.Links) > 1 && status.LinkCount >= uint32(len(node.Links)):
+		// The job's copy adds nothing, and would go stale unseen: no mark tells an input from its copy, and other names may change.
+		return true
+	case l.IsInput && len(node.Links) > 1 && l.Parent.isWhitedOut(l.Name, status):
+		// A publication writes no contents for a hard link that was found after its file was published.
 		return false
 	case !bytes.Equal(status.SymlinkTarget, node.symlinkTarget), status.LinkCount > uint32(len(node.Links)):
 		return true
@@ -105,7 +112,7 @@ func (l *Link) isSupersededBy(status *livebase.Status) bool {
 // checkPublishedEntries is checkPublishedEntry for the entries of directory that differ from listing.
 func (s *Server) checkPublishedEntries(c *call, directory *Inode, listing map[string]*livebase.Status) error {
 	for _, entry := range slices.Collect(directory.Children.iterateAfter(0)) {
-		if entry.Child == nil || !entry.Child.isPublishedVersion() || !entry.isSupersededBy(listing[entry.Name]) {
+		if entry.Child == nil || !entry.Child.isPublishedVersion() || !entry.isSupersededBy(listing[entry.Name]) && entry.Child.hasPermissionsOf(listing[entry.Name]) {
 			continue
 		}
 		if err := s.checkPublishedEntry(c, entry); err != nil && (!errors.Is(err, errDeferred) || c.base.pendingCount == 0) {
@@ -144,7 +151,7 @@ func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
 			if isCopy, err := s.isForeignCopy(c, entry, query, status); err != nil {
 				return err
 			} else if !isCopy {
-				return adoptPermissions(c, node, status)
+				return s.adoptPermissions(c, entry, status)
 			}
 		}
 		if err := s.followHostRename(c, directory, result); err != nil {
@@ -171,11 +178,11 @@ func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
 func (s *Server) isForeignCopy(c *call, entry *Link, query baseQuery, status *livebase.Status) (bool, error) {
 	node := entry.Child
 	// A transfer marks no input, and cannot mark a file that is read-only or another user's.
-	if !dirformat.IsRegular(node.Mode) || entry.IsInput && (node.Version == 0 || len(node.Links) > 1) || !status.IsOwned || node.Mode&unix.S_IWUSR == 0 ||
+	if !dirformat.IsRegular(node.Mode) || entry.IsInput && len(node.Links) > 1 || !status.IsOwned || node.Mode&unix.S_IWUSR == 0 ||
 		node.sharing.markedChangeTime == status.ChangeTime {
 		return false, nil
 	}
-	query.checksMark = true
+	query.markedPath = dirformat.GetTruePath("", entry.getJobPath())
 	result, err := s.examineBase(c, query)
 	if err != nil {
 		return false, ignoreGuestError(err)
@@ -186,8 +193,9 @@ func (s *Server) isForeignCopy(c *call, entry *Link, query baseQuery, status *li
 	return result.lacksMark, nil
 }
 
-// adoptPermissions gives node, a published file, the permissions that someone else has set, so that the job's next version keeps them.
-func adoptPermissions(c *call, node *Inode, status *livebase.Status) error {
+// adoptPermissions gives the published file of entry the permissions that someone else has set, so that the job's next version keeps them.
+func (s *Server) adoptPermissions(c *call, entry *Link, status *livebase.Status) error {
+	node := entry.Child
 	if node.hasPermissionsOf(status) {
 		return nil
 	}
@@ -198,6 +206,8 @@ func adoptPermissions(c *call, node *Inode, status *livebase.Status) error {
 		return err
 	}
 	node.Mode, node.record = node.Mode&^permissionBits|status.Mode&permissionBits, nil
+	adopted := &jobfspb.Entry{Path: []byte(entry.getJobPath()), Mode: node.Mode, ModificationTime: node.modificationTime}
+	s.tree.adoptedModes = append(s.tree.adoptedModes[max(0, len(s.tree.adoptedModes)+1-maxAdoptedModeCount):], adopted)
 	return nil
 }
 
@@ -217,4 +227,21 @@ func (s *Server) supersedeEntry(entry *Link) {
 	s.tree.removeBaseLink(entry)
 	node.getSharing().isSuperseded = node.isUnlinked()
 	s.retainReplacedInode(node)
+}
+
+// keepAdoptedModes follows a resume from before later. The versions that it publishes again must not undo someone else's chmod.
+func (t *Tree) keepAdoptedModes(later *Tree) {
+	knownCounts := map[string]int{}
+	for _, adopted := range t.adoptedModes {
+		knownCounts[string(adopted.Path)]++
+	}
+	for _, adopted := range later.adoptedModes {
+		if knownCounts[string(adopted.Path)]--; knownCounts[string(adopted.Path)] >= 0 {
+			continue
+		}
+		if node := t.FindLink(string(adopted.Path)).getChild(); node != nil && node.Base == nil && dirformat.IsRegular(node.Mode) && node.modificationTime == adopted.ModificationTime {
+			node.Mode, node.record = adopted.Mode, nil
+		}
+	}
+	t.adoptedModes = later.adoptedModes
 }

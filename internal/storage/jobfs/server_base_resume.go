@@ -228,6 +228,8 @@ func (s *Server) restoreBaseInput(ctx context.Context, parent *Inode, change *jo
 		s.tree.setHardLinkKey(node, input.HardLinkKey)
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.UnseenLinks = input.UnseenLinks })
 		s.tree.importFile(node)
+		// The import has included the other hard links.
+		s.numberLinkedInputs(node)
 	}
 	if change.IsAppended {
 		// The next transfer takes back what the earlier one appended.

@@ -64,6 +64,7 @@ func (s *Server) renumberUndoneChanges(later *Tree) {
 	if later == nil {
 		later = s.tree
 	}
+	s.tree.keepAdoptedModes(later)
 	r := renumbering{Server: s, sequence: s.tree.takeSequence(), supersededTimes: later.listSupersededTimes()}
 	for jobPath, times := range s.tree.listSupersededTimes() {
 		r.supersededTimes[jobPath] = r.supersededTimes[jobPath][min(len(times), len(r.supersededTimes[jobPath])):]

@@ -27,9 +27,7 @@ var (
 
 // failingOperations are left out of the tests of a shared directory, because some seeds fail with them. The values are the reasons.
 var failingOperations = map[string]string{
-	"resume-unseen": "a resume takes back someone else's chmod of a published file that the job first saw, and overwrote, in the rolled-back run",
-	"hard-link":     "a change of attributes, or one through a name that the job then removes, may not reach the other hard links of a file",
-	"redeliver":     "the removal of a published file is not applied if someone else has changed an earlier version with the same modification time",
+	"hard-link": "a change of attributes, or one through a name that the job then removes, may not reach the other hard links of a file",
 }
 
 // sharedModelInput has times that no file system rounds to the same value.
@@ -56,11 +54,14 @@ var sharedScripts = map[string]string{
 	"rename-directory": `mv -T $D $E`,
 }
 
+// separateLinks keeps hard links from leaving the live base, where no job's write reaches them.
+const separateLinks = `find $OUT -type f -links +1 -exec sh -c 'cp -p $0 $0.copy && mv $0.copy $0' {} \;`
+
 // userScripts are the further or different operations of the user.
 var userScripts = map[string]string{
-	"consume":           `mv -T $F $OUT/file`,
+	"consume":           `mv -T $F $OUT/file && ` + separateLinks,
 	"restore":           `mv -T $OUT/file $F`,
-	"consume-directory": `rm -rf $OUT/directory; mv -T $D $OUT/directory`,
+	"consume-directory": `rm -rf $OUT/directory; mv -T $D $OUT/directory && ` + separateLinks,
 	"restore-directory": `test ! -e $D && mv -T $OUT/directory $D`,
 	// A directory that looks empty may hold the files of transfers.
 	"rename-directory": `test ! -e $E && mv -T $D $E`,
@@ -152,6 +153,24 @@ func TestRandomSharedDirectoryMatchesAPlainDirectory(t *testing.T) {
 			m := startSharedModel(t, seed, sharedModelInput)
 			m.runTurns(m.generateTurns())
 		})
+	}
+}
+
+// TestShortHistoriesMatchAPlainDirectory has the shrunk forms of seeds that have failed.
+func TestShortHistoriesMatchAPlainDirectory(t *testing.T) {
+	const deliver = "echo same >%[1]s.new && touch -d @1500000000 %[1]s.new && mv -T %[1]s.new %[1]s"
+	for name, turns := range map[string][]string{
+		"equal file under another name": {"south: " + fmt.Sprintf(deliver, "d/a") + " ;; " + fmt.Sprintf(deliver, "d/b"), "user: mv d/a d/b", "south: rm d/b"},
+		"touched input that is copied":  {"south: true => resume b", "south: touch b", "north: true => resume b", "south: sed -i s/old/new/ b"},
+		"touched input that is edited":  {"north: echo 1 >>e/b", "user: rm e/b; echo 2 >e/b", "north: touch e/b", "user: echo 3 >e/b", "north: view"},
+		"mode of a restored input":      {"north: true => resume-unseen b", "north: touch b ;; chmod 600 b", "north: view"},
+		"mode in a renamed directory":   {"south: echo 1 >d/b", "north: chmod 600 d/b", "south: rm -r e ;; mv -T d e"},
+		"mode before a rolled-back run": {"south: echo 1 >b", "user: chmod 640 b", "south: true => resume-unseen b"},
+		"later link of a product":       {"north: mv e/a a", "north: ln a e/a", "south: chmod 640 a"},
+		"resume with hard links":        {"north: rm b", "north: ln d/a b", "south: view => resume b"},
+		"link to a restored input":      {"south: true => resume b", "north: ln b d/c", "south: echo 1 >>b"},
+	} {
+		t.Run(name, func(t *testing.T) { startSharedModel(t, 0, sharedModelInput).runTurns(turns) })
 	}
 }
 

@@ -114,6 +114,7 @@ type Tree struct {
 	// These are the fields of jobfspb.Tree.
 	claimSequence        uint64
 	contestedDirectories []*jobfspb.ContestedDirectory
+	adoptedModes         []*jobfspb.Entry
 	// transactionFiles has the databases that SQLite had locked for writing in the image.
 	transactionFiles map[*Inode]bool
 	// lostDirectories is not saved.

@@ -22,6 +22,7 @@ func (t *Tree) Encode() *jobfspb.Tree {
 	saved.LockedReads, saved.PublishedSequence = t.encodeLockedReads(), t.publishedSequence
 	saved.FormerOutputs, saved.PutReceipts = t.ListFormerOutputs(), slices.Clip(t.putReceipts)
 	saved.ClaimSequence, saved.ContestedDirectories = t.claimSequence, slices.Clip(t.contestedDirectories)
+	saved.AdoptedModes = slices.Clip(t.adoptedModes)
 	for _, node := range t.Inodes {
 		// Opening or closing an unlinked inode, or a file of a live base, changes its record without resetting it.
 		if node.record == nil || node.isUnlinked() || node.Base.isOpen() {
@@ -64,6 +65,7 @@ func decodeTree(saved *jobfspb.Tree) (*Tree, error) {
 	t.inputMountPoint, t.directoryMoves = saved.InputMountPoint, saved.DirectoryMoves
 	t.formerOutputs, t.putReceipts = formerOutputs{slices.Clip(saved.FormerOutputs), min(len(saved.FormerOutputs), maxFormerOutputCount)}, slices.Clip(saved.PutReceipts)
 	t.claimSequence, t.contestedDirectories = saved.ClaimSequence, slices.Clip(saved.ContestedDirectories)
+	t.adoptedModes = slices.Clip(saved.AdoptedModes)
 	t.setUndoneChanges(saved.UndoneChanges)
 	for _, version := range saved.LockedReads {
 		t.addLockedRead(version)

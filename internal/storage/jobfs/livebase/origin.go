@@ -30,12 +30,12 @@ func (r *Reader) ListDirectoryWriters(ctx context.Context, directory string) ([]
 		if status.Mode&(unix.S_ISVTX|0o777) == dirformat.UnmarkedDirectoryPermissions {
 			return nil, unix.EAGAIN
 		}
-		return listMarks(descriptor)
+		return listMarks(descriptor, dirformat.OriginAttributePrefix)
 	}, nil)
 }
 
-// LacksMark reports whether the regular file at truePath could have a mark of a transfer with inputID, and has none.
-func (r *Reader) LacksMark(ctx context.Context, truePath, inputID string) bool {
+// LacksMark reports whether the regular file at truePath could have a mark of a transfer with inputID for localPath, and has none.
+func (r *Reader) LacksMark(ctx context.Context, truePath, localPath, inputID string) bool {
 	file, err := r.Open(ctx, truePath)
 	if err != nil {
 		return false
@@ -43,7 +43,7 @@ func (r *Reader) LacksMark(ctx context.Context, truePath, inputID string) bool {
 	marks, err := runAsOwner(ctx, r.threads, func() (marks []string, err error) {
 		defer file.Close()
 		err = useDescriptor(file.File, func(descriptor int) (err error) {
-			marks, err = listMarks(descriptor)
+			marks, err = listMarks(descriptor, dirformat.GetOriginAttribute(localPath))
 			return err
 		})
 		return marks, err
@@ -51,8 +51,8 @@ func (r *Reader) LacksMark(ctx context.Context, truePath, inputID string) bool {
 	return err == nil && !slices.ContainsFunc(marks, func(mark string) bool { return strings.HasPrefix(mark, inputID+" ") })
 }
 
-// listMarks returns each mark without its first byte. It begins with an input ID, which a regular file's version follows.
-func listMarks(descriptor int) (marks []string, err error) {
+// listMarks returns each mark whose name has prefix, without its first byte. It begins with an input ID, which a regular file's version follows.
+func listMarks(descriptor int, prefix string) (marks []string, err error) {
 	// The list is empty, without an error, on a file system that has no extended attributes.
 	if _, err := unix.Fgetxattr(descriptor, dirformat.OriginAttributePrefix, nil); !errors.Is(err, unix.ENODATA) {
 		return nil, errors.ErrUnsupported
@@ -63,7 +63,7 @@ func listMarks(descriptor int) (marks []string, err error) {
 		return nil, err
 	}
 	for name := range strings.SplitSeq(string(buffer[:length]), "\x00") {
-		if !strings.HasPrefix(name, dirformat.OriginAttributePrefix) {
+		if !strings.HasPrefix(name, prefix) {
 			continue
 		}
 		if length, err = unix.Fgetxattr(descriptor, name, buffer); err != nil {

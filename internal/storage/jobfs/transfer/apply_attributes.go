@@ -115,7 +115,8 @@ func (a *applier) listReversions() (reversions []*jobfspb.Record_Update) {
 // isSupersededUpdate reports whether the job no longer lists update because someone else has since moved or changed the file.
 func (a *applier) isSupersededUpdate(localPath string, update *jobfspb.Record_Update) bool {
 	return slices.ContainsFunc(a.supersededVersions[getJobPath(localPath)], func(version *jobfspb.Entry) bool {
-		return version.Mode == update.Mode && version.ModificationTime == update.ModificationTime
+		// The update for a restored input has the input's time.
+		return version.Mode == update.Mode && (version.ModificationTime == update.ModificationTime || update.Version == 0)
 	})
 }
 

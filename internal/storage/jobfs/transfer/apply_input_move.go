@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
@@ -49,7 +50,7 @@ func (a *applier) planInputMove() {
 	})
 	move.outputPath, _ = resolvePath(a.root.top.Name()) // Without it, the output is only written again.
 	if name, isWithin := getPathWithin(move.source, move.outputPath); isWithin {
-		mark, _ := a.root.getAttribute(path.Join(target, name), getOriginAttribute("."), len(a.changes.InputID)+maxMarkOverheadBytes)
+		mark, _ := a.root.getAttribute(path.Join(target, name), dirformat.GetOriginAttribute("."), len(a.changes.InputID)+maxMarkOverheadBytes)
 		move.isDone = strings.HasSuffix(string(mark), a.changes.InputID)
 	}
 	a.inputMove = move

@@ -119,7 +119,7 @@ func (a *applier) findSkippedEntries() {
 		case isDirectory:
 		case entry.IsRelinked:
 			info := a.statWithoutLinks(name)
-			a.isSkipped[name] = info == nil || !a.isOwnVersion(entry, name, info)
+			a.isSkipped[name] = info == nil || !a.isOwnVersion(entry, name, info) || info.Mode().Perm() != a.getPermissions(entry.Mode).Perm()
 		default:
 			a.isSkipped[name] = a.record.appliedChanges[computeInstallKey(entry)]
 		}

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
@@ -29,11 +28,6 @@ const (
 	// maxClockOffset bounds the difference between the clocks of a manager and a user's machine.
 	maxClockOffset = 24 * time.Hour
 )
-
-// getOriginAttribute returns a different name for each hard link of a file.
-func getOriginAttribute(localPath string) string {
-	return fmt.Sprintf("%s%016x", dirformat.OriginAttributePrefix, xxh3.HashString(localPath))
-}
 
 // origin is the first byte of a mark.
 type origin byte
@@ -100,7 +94,7 @@ func (a *applier) markPath(currentPath, localPath string, kind origin) {
 	if err != nil {
 		return
 	}
-	if canHaveAttributes(info) && a.root.setAttribute(currentPath, getOriginAttribute(localPath), append([]byte{byte(kind)}, a.formatOrigin(info)...)) == nil {
+	if canHaveAttributes(info) && a.root.setAttribute(currentPath, dirformat.GetOriginAttribute(localPath), append([]byte{byte(kind)}, a.formatOrigin(info)...)) == nil {
 		return
 	}
 	version := &jobfspb.Entry{Path: []byte(localPath), Mode: getFileType(info), Size: uint64(info.Size()), ModificationTime: info.ModTime().UnixNano()}
@@ -114,7 +108,7 @@ func (a *applier) markPath(currentPath, localPath string, kind origin) {
 
 // markDirectory leaves another job's mark on a directory that that job created.
 func (a *applier) markDirectory(localPath string, kind origin) {
-	mark, _ := a.root.getAttribute(localPath, getOriginAttribute(localPath), len(a.changes.InputID)+maxMarkOverheadBytes)
+	mark, _ := a.root.getAttribute(localPath, dirformat.GetOriginAttribute(localPath), len(a.changes.InputID)+maxMarkOverheadBytes)
 	isFound := a.options.IsFinal || a.root.setAttribute(localPath, provisionalAttribute, strconv.AppendInt(nil, time.Now().Unix(), 10)) == nil
 	if kind == originCreated || !isFound || len(mark) == 0 || origin(mark[0]) != originCreated {
 		a.markPath(localPath, localPath, kind)
@@ -157,7 +151,7 @@ func (a *applier) readOriginAs(localPath, markedPath string, info fs.FileInfo) o
 // readMark returns the extended attribute of any job's transfer, with the text of its formatOrigin.
 func (a *applier) readMark(localPath, markedPath string, info fs.FileInfo) (kind origin, version string) {
 	if canHaveAttributes(info) {
-		if mark, _ := a.root.getAttribute(localPath, getOriginAttribute(markedPath), len(a.changes.InputID)+maxMarkOverheadBytes); len(mark) > 0 {
+		if mark, _ := a.root.getAttribute(localPath, dirformat.GetOriginAttribute(markedPath), len(a.changes.InputID)+maxMarkOverheadBytes); len(mark) > 0 {
 			return origin(mark[0]), string(mark[1:])
 		}
 	}
