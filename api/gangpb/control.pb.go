@@ -2160,8 +2160,10 @@ type MigrateRequest struct {
 	Destination string                 `protobuf:"bytes,3,opt,name=destination" json:"destination,omitempty"`
 	// See ReserveMigrationRequest.
 	MaxDestinationCount uint32 `protobuf:"varint,4,opt,name=max_destination_count,json=maxDestinationCount" json:"max_destination_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The source must be left within a timeout, so the move waits for no sweep of the ranks over their memory.
+	IsUrgent      bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MigrateRequest) Reset() {
@@ -2220,6 +2222,13 @@ func (x *MigrateRequest) GetMaxDestinationCount() uint32 {
 		return x.MaxDestinationCount
 	}
 	return 0
+}
+
+func (x *MigrateRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 type CopyImageRequest struct {
@@ -2813,12 +2822,13 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\"y\n" +
 	"\x11CheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x129\n" +
-	"\fcontinuation\x18\x02 \x01(\x0e2\x15.gang.v1.ContinuationR\fcontinuation\"\xa7\x01\n" +
+	"\fcontinuation\x18\x02 \x01(\x0e2\x15.gang.v1.ContinuationR\fcontinuation\"\xc4\x01\n" +
 	"\x0eMigrateRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x14\n" +
 	"\x05ranks\x18\x02 \x03(\rR\x05ranks\x12 \n" +
 	"\vdestination\x18\x03 \x01(\tR\vdestination\x122\n" +
-	"\x15max_destination_count\x18\x04 \x01(\rR\x13maxDestinationCount\"\xa8\x03\n" +
+	"\x15max_destination_count\x18\x04 \x01(\rR\x13maxDestinationCount\x12\x1b\n" +
+	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\"\xa8\x03\n" +
 	"\x10CopyImageRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
 	"\n" +

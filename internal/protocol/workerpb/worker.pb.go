@@ -1254,8 +1254,10 @@ type Precopy struct {
 	IsUrgent bool `protobuf:"varint,1,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
 	// The next Receive also reads the memory that keeps changing, in the order of its writes, and ends when the ranks should freeze.
 	FollowsWrites bool `protobuf:"varint,2,opt,name=follows_writes,json=followsWrites" json:"follows_writes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With follows_writes: the predicted transfer of that memory, which bounds the wait for its writes.
+	AvoidablePause *durationpb.Duration `protobuf:"bytes,3,opt,name=avoidable_pause,json=avoidablePause" json:"avoidable_pause,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Precopy) Reset() {
@@ -1300,6 +1302,13 @@ func (x *Precopy) GetFollowsWrites() bool {
 		return x.FollowsWrites
 	}
 	return false
+}
+
+func (x *Precopy) GetAvoidablePause() *durationpb.Duration {
+	if x != nil {
+		return x.AvoidablePause
+	}
+	return nil
 }
 
 // Probe measures on a destination how fast it can read from the source.
@@ -3271,10 +3280,11 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\aPresave\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12B\n" +
 	"\x0freplica_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\x12\x1c\n" +
-	"\tprestages\x18\x03 \x01(\bR\tprestages\"M\n" +
+	"\tprestages\x18\x03 \x01(\bR\tprestages\"\x91\x01\n" +
 	"\aPrecopy\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12%\n" +
-	"\x0efollows_writes\x18\x02 \x01(\bR\rfollowsWrites\"\xa7\x01\n" +
+	"\x0efollows_writes\x18\x02 \x01(\bR\rfollowsWrites\x12B\n" +
+	"\x0favoidable_pause\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0eavoidablePause\"\xa7\x01\n" +
 	"\x05Probe\x12%\n" +
 	"\x0esource_address\x18\x01 \x01(\tR\rsourceAddress\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x12\x1b\n" +
@@ -3564,77 +3574,78 @@ var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
 	45, // 34: gang.worker.v1.Redirect.addresses:type_name -> gang.worker.v1.Redirect.AddressesEntry
 	53, // 35: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
 	54, // 36: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	54, // 37: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	51, // 38: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	29, // 39: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	20, // 40: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	54, // 41: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	54, // 42: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	51, // 43: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	54, // 44: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	52, // 45: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	54, // 46: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	55, // 47: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
-	32, // 48: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	46, // 49: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	56, // 50: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	29, // 51: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	50, // 52: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	50, // 53: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	50, // 54: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	50, // 55: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
-	32, // 56: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
-	27, // 57: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	20, // 58: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	17, // 59: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	57, // 60: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	50, // 61: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	30, // 62: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
-	31, // 63: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
-	0,  // 64: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	58, // 65: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	59, // 66: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	60, // 67: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	35, // 68: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	54, // 69: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	32, // 70: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	1,  // 71: gang.worker.v1.Report.publication_demand:type_name -> gang.worker.v1.PublicationDemand
-	34, // 72: gang.worker.v1.Report.pending_copies:type_name -> gang.worker.v1.PendingCopy
-	32, // 73: gang.worker.v1.PendingCopy.failure:type_name -> gang.worker.v1.Failure
-	61, // 74: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	47, // 75: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
-	48, // 76: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	48, // 77: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	62, // 78: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	48, // 79: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	63, // 80: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	48, // 81: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	50, // 82: gang.worker.v1.PackedFields.ImagesEntry.value:type_name -> gang.v1.SavedImage
-	3,  // 83: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	48, // 84: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	48, // 85: gang.worker.v1.Worker.CheckIntegrity:input_type -> gang.v1.JobIncarnation
-	48, // 86: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	37, // 87: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	38, // 88: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	39, // 89: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	40, // 90: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	2,  // 91: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
-	48, // 92: gang.worker.v1.Shared.WatchUnpausedTime:input_type -> gang.v1.JobIncarnation
-	28, // 93: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	33, // 94: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	64, // 95: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
-	36, // 96: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	65, // 97: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	66, // 98: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	64, // 99: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	65, // 100: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	67, // 101: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
-	54, // 102: gang.worker.v1.Shared.WatchUnpausedTime:output_type -> google.protobuf.Duration
-	93, // [93:103] is the sub-list for method output_type
-	83, // [83:93] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	54, // 37: gang.worker.v1.Precopy.avoidable_pause:type_name -> google.protobuf.Duration
+	54, // 38: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	51, // 39: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	29, // 40: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	20, // 41: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	54, // 42: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	54, // 43: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	51, // 44: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	54, // 45: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	52, // 46: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	54, // 47: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	55, // 48: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	32, // 49: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	46, // 50: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	56, // 51: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	29, // 52: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	50, // 53: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	50, // 54: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	50, // 55: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	50, // 56: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	32, // 57: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
+	27, // 58: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	20, // 59: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	17, // 60: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	57, // 61: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	50, // 62: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	30, // 63: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	31, // 64: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	0,  // 65: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	58, // 66: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	59, // 67: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	60, // 68: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	35, // 69: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	54, // 70: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	32, // 71: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	1,  // 72: gang.worker.v1.Report.publication_demand:type_name -> gang.worker.v1.PublicationDemand
+	34, // 73: gang.worker.v1.Report.pending_copies:type_name -> gang.worker.v1.PendingCopy
+	32, // 74: gang.worker.v1.PendingCopy.failure:type_name -> gang.worker.v1.Failure
+	61, // 75: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	47, // 76: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
+	48, // 77: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	48, // 78: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	62, // 79: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	48, // 80: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	63, // 81: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	48, // 82: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	50, // 83: gang.worker.v1.PackedFields.ImagesEntry.value:type_name -> gang.v1.SavedImage
+	3,  // 84: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	48, // 85: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	48, // 86: gang.worker.v1.Worker.CheckIntegrity:input_type -> gang.v1.JobIncarnation
+	48, // 87: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	37, // 88: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	38, // 89: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	39, // 90: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	40, // 91: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	2,  // 92: gang.worker.v1.Shared.CallGateway:input_type -> gang.worker.v1.CallGatewayRequest
+	48, // 93: gang.worker.v1.Shared.WatchUnpausedTime:input_type -> gang.v1.JobIncarnation
+	28, // 94: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	33, // 95: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	64, // 96: gang.worker.v1.Worker.CheckIntegrity:output_type -> google.protobuf.Empty
+	36, // 97: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	65, // 98: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	66, // 99: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	64, // 100: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	65, // 101: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	67, // 102: gang.worker.v1.Shared.CallGateway:output_type -> gang.vnet.v1.GatewayResponse
+	54, // 103: gang.worker.v1.Shared.WatchUnpausedTime:output_type -> google.protobuf.Duration
+	94, // [94:104] is the sub-list for method output_type
+	84, // [84:94] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }
