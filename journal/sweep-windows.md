@@ -41,6 +41,7 @@ The rule about disks is younger than the full-size runs, so it is not their caus
 - The observation ends when the set of changed chunks stops growing. Growth counts from 1/512 of the memory, so a history array does not prolong it.
 - The policy remembers the sweep's duration. Otherwise the scan for prestaging, 10 s after the presave's, would take half of the changing chunks for stable.
 - The observation gets a quarter of the time until the hold, and prestaging half. Neither gets more than a sixth of the interval. The follower of a move gets 60 steps, and at least 10 s.
+  These limits ignored the gain, which was a [regression](bug-stopping-agent-waits-for-steps.md).
 - A follower ignores rewritten chunks that it sent within the last window, because a range that every step rewrites would end it at the second step. The first version dropped old polls by the window of the moment.
   That is 100 ms before the first gap is known, so it forgot what it had sent; the unit test with an untimed rank found it.
 - A follower can now wait for seconds, also after its move has been aborted. It would then have confirmed a later destination's outdated copy of a page. Only the newest feed of a series may deliver.

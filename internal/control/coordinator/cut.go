@@ -171,6 +171,18 @@ func (c *Coordinator) isSaving() bool {
 	return c.cut != nil && (c.cut.phase == cutSaving || c.cut.phase == cutPresaving)
 }
 
+// isFinalCutQueued reports whether a task waits for a cut after which the ranks do not run on, as for a suspension or a stopping agent.
+func (c *Coordinator) isFinalCutQueued() bool {
+	return slices.ContainsFunc(c.checkpointTasks, func(task Task) bool { return task.Checkpoint.Continuation.EndsIncarnation() })
+}
+
+// yieldToFinalCut aborts a cut that still waits for sweeps of the ranks to shorten its pause.
+func (c *Coordinator) yieldToFinalCut() {
+	if t := c.cut; t != nil && (t.phase == cutPresaving || t.phase == cutPrestaging) && c.isFinalCutQueued() {
+		c.endOperation(t, ErrEnding)
+	}
+}
+
 func (t *cut) advance(c *Coordinator) {
 	if t.phase != cutDeferred || c.now.Before(t.planTime) || c.isSwitchingOver() {
 		return
@@ -199,7 +211,7 @@ func (t *cut) handleLeaderReply(c *Coordinator, reply Reply) {
 func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 	presavingHosts := t.listPresavingHosts(c)
 	prestagingHosts := slices.DeleteFunc(c.listHosts(), func(host string) bool { return !c.hosts[host].needsPrestaging })
-	ranksRunOn := !t.omitsRanks && !t.keepsRanksFrozen() && !c.isHeld()
+	ranksRunOn := !t.omitsRanks && !t.keepsRanksFrozen() && !c.isHeld() && !c.isFinalCutQueued()
 	switch delay := plan.Delay.AsDuration(); {
 	case c.isSwitchingOver() || c.placementOperation != t.placementOperation:
 		// The plan may put the second copy of a rank's image on the rank's new host.

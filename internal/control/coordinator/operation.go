@@ -289,6 +289,7 @@ func (c *Coordinator) advanceOperations() {
 
 // startOperations starts a cut that is due and the next migration. Neither waits for the other's transfers.
 func (c *Coordinator) startOperations() {
+	c.yieldToFinalCut()
 	switch {
 	case c.cut != nil || !c.isCutDue():
 	case c.needsOnlyDirectory():

@@ -170,7 +170,7 @@ func (m *migration) planNextRound(c *Coordinator) {
 		isFinal := !p.isGaining()
 		if err := m.review(c, isFinal); err != nil {
 			c.endOperation(m, err)
-		} else if p.followsWrites = isFinal && p.predictTransfer(p.newest.omittedBytes) >= minFollowedBlackout; isFinal && !p.followsWrites {
+		} else if p.followsWrites = isFinal && m.shouldFollowWrites(); isFinal && !p.followsWrites {
 			m.phase = migrationDeferred
 		} else {
 			m.beginRound(c)
@@ -178,10 +178,17 @@ func (m *migration) planNextRound(c *Coordinator) {
 	}
 }
 
+func (m *migration) shouldFollowWrites() bool {
+	return !m.task.Migrate.IsUrgent && m.precopy.predictTransfer(m.precopy.newest.omittedBytes) >= minFollowedBlackout
+}
+
 func (m *migration) beginRound(c *Coordinator) {
 	m.phase, m.precopy.copied = migrationPrecopying, m.precopy.newest
 	m.precopy.roundCount++
 	step := &workerpb.Precopy{IsUrgent: m.isRoundUrgent(), FollowsWrites: m.precopy.followsWrites}
+	if step.FollowsWrites {
+		step.AvoidablePause = durationpb.New(m.precopy.predictTransfer(m.precopy.newest.omittedBytes))
+	}
 	c.runStep(m, []string{m.source}, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: step}})
 }
 

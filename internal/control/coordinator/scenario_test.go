@@ -57,7 +57,7 @@ import (
 //	unpaused                                  print the time for which the ranks could run
 //	signal at=SECONDS [kill]                  record a signal that incarnation 1 got at this running time
 //	exit rank=N [code=N] [killed]
-//	checkpoint [suspend] | migrate rank=N to=HOST | cancel [forced]
+//	checkpoint [suspend] | migrate rank=N to=HOST [urgent] | cancel [forced]
 //
 // OUTCOME is "lost", "refused", "stale", "miscounted", or "fail=KIND [faulty=HOST]". Requests that no
 // operation waits for, such as Finish, are printed and then succeed at once.
@@ -182,7 +182,8 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 		}
 		s.submitTask(coordinator.Task{Checkpoint: request})
 	case "migrate":
-		s.submitTask(coordinator.Task{Migrate: &gangpb.MigrateRequest{Ranks: []uint32{uint32(rank)}, Destination: getArgument[string](t, data, "to")}})
+		request := &gangpb.MigrateRequest{Ranks: []uint32{uint32(rank)}, Destination: getArgument[string](t, data, "to"), IsUrgent: data.HasArg("urgent")}
+		s.submitTask(coordinator.Task{Migrate: request})
 	case "signal":
 		runTime := time.Duration(getArgument[int](t, data, "at")) * time.Second
 		number := map[bool]int32{false: 10, true: 9}[data.HasArg("kill")]

@@ -187,15 +187,16 @@ func (c *Core) planEvacuation(j *job, source string) (*gangpb.MigrateRequest, er
 			ranks = append(ranks, uint32(rank))
 		}
 	}
+	isUrgent := c.hostsByName[source].isLeftUrgently() || c.hostsByName[source].avoidsDisk()
 	for hostCount := uint32(1); int(hostCount) <= len(ranks); hostCount++ {
 		if _, err := c.selectDestinations(j, ranks, "", &gangpb.ReserveMigrationRequest{MaxDestinationCount: hostCount}); err == nil {
-			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: j.GetSpec().ListVMRanks(ranks...), MaxDestinationCount: hostCount}, nil
+			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: j.GetSpec().ListVMRanks(ranks...), MaxDestinationCount: hostCount, IsUrgent: isUrgent}, nil
 		}
 	}
 	for {
 		_, err := c.selectDestinations(j, ranks, "", nil)
 		if err == nil {
-			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: j.GetSpec().ListVMRanks(ranks...)}, nil
+			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: j.GetSpec().ListVMRanks(ranks...), IsUrgent: isUrgent}, nil
 		}
 		if ranks = ranks[:len(ranks)-1]; len(ranks) == 0 {
 			return nil, err

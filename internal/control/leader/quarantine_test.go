@@ -391,6 +391,24 @@ func TestStopWithoutFreeSlotsWaitsForACut(t *testing.T) {
 	h.expectEventCount(gangpb.EventHostStopped, 1)
 }
 
+func TestOnlyMovesWithATimeoutAreUrgent(t *testing.T) {
+	for name, test := range map[string]struct {
+		report   func(h *harness, host string)
+		isUrgent bool
+	}{
+		"stop":         {func(h *harness, host string) { h.reportHealth(host, &gangpb.HostHealth{IsStopping: true}) }, true},
+		"rescue":       {func(h *harness, host string) { h.reportFault(host, gangpb.FaultDiskFailed) }, true},
+		"health check": {func(h *harness, host string) { h.reportFault(host, gangpb.FaultHealthCheck) }, false},
+	} {
+		h := newHarness(t, 5)
+		test.report(h, findPeerHost(h.run(newSpec(3))))
+		h.advance(3 * time.Second)
+		if _, request := findRequest[*gangpb.MigrateRequest](h); request.GetIsUrgent() != test.isUrgent {
+			t.Errorf("%s: is_urgent is %t, expected %t", name, request.GetIsUrgent(), test.isUrgent)
+		}
+	}
+}
+
 func TestStopFallsBackFromAMoveToCutsAndThenGivesUp(t *testing.T) {
 	h := newHarness(t, 5)
 	stopping := findPeerHost(h.run(newSpec(3)))

@@ -53,8 +53,8 @@ func (r *Rank) DeferMemory(keepsBase bool) (end func()) {
 }
 
 // FollowWrites implements worker.WriteFollower.
-func (s *snapshot) FollowWrites() {
+func (s *snapshot) FollowWrites(avoidablePause time.Duration) {
 	if s.machine != nil {
-		s.machine.FollowWrites()
+		s.machine.FollowWrites(avoidablePause)
 	}
 }

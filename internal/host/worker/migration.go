@@ -73,7 +73,7 @@ func (j *job) copyMemory(current *operation, step *workerpb.Precopy, result *wor
 	tasks, ctx := errgroup.WithContext(current.ctx)
 	for index, series := range current.series {
 		if follower, ok := series.images.snapshot.(WriteFollower); ok && step.GetFollowsWrites() {
-			follower.FollowWrites()
+			follower.FollowWrites(step.AvoidablePause.AsDuration())
 		}
 		tasks.Go(func() error { return j.wrapRankError(index, exportImage(ctx, current, series, result)) })
 	}

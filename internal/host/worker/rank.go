@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"syscall"
+	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/guard"
@@ -125,8 +126,8 @@ type DirectMover interface {
 
 // WriteFollower is a PartialSnapshot from Precopy whose overlay is a sparse.Feed.
 type WriteFollower interface {
-	// FollowWrites extends the feed to the memory that keeps changing.
-	FollowWrites()
+	// FollowWrites extends the feed to the memory that keeps changing. It waits for at most a fixed multiple of avoidablePause.
+	FollowWrites(avoidablePause time.Duration)
 }
 
 // Snapshot is state captured at a cut. After WriteTo or instead of it, exactly one of Accept and

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,9 +17,10 @@ import (
 const feedReaderCount = 2
 
 // FollowWrites makes the feed of a snapshot from Precopy last for one sweep of the guest over its changing memory.
-func (s *Snapshot) FollowWrites() {
+// See memory.Snapshot.FollowWrites for avoidablePause.
+func (s *Snapshot) FollowWrites(avoidablePause time.Duration) {
 	for _, pages := range s.pages {
-		pages.FollowWrites()
+		pages.FollowWrites(avoidablePause)
 	}
 }
 

@@ -273,7 +273,7 @@ func (r *rank) migrate(whileRunning func()) bool {
 		return false
 	}
 	check(r.t, err)
-	snapshot.FollowWrites()
+	snapshot.FollowWrites(0)
 	r.accept(snapshot, writer)
 	check(r.t, restoration.Load(r.ctx, imageWithFeed{r.image, snapshot}, nil))
 	whileRunning()

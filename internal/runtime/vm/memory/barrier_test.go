@@ -63,7 +63,7 @@ func TestCopiesMadeDuringAnAsynchronousReadAreRepeated(t *testing.T) {
 			f.tracker.policy.chunks[arenaStart] = chunk{mode: chunkIsSampled, rewriteTime: time.Now().Add(time.Hour)}
 			d := f.beginMigration()
 			snapshot := d.receiveImage(Options{Live: true, Freeze: f.visitMappings})
-			snapshot.FollowWrites()
+			snapshot.FollowWrites(0)
 			follower := snapshot.feed.follower
 			follower.backlog = []pageSet{follower.unswept[0].pages}
 			batch, err := follower.takeBatch(f.t.Context(), chunkSize)

@@ -53,7 +53,7 @@ func (d *destination) runRound(followsWrites bool, afterBatch func()) (byteCount
 	d.t.Helper()
 	snapshot := d.receiveImage(Options{Live: true, Freeze: d.visitMappings})
 	if followsWrites {
-		snapshot.FollowWrites()
+		snapshot.FollowWrites(0)
 	}
 	for index := uint32(0); ; index++ {
 		batch, err := snapshot.ListFeedBatch(d.t.Context(), index)

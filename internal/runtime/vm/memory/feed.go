@@ -56,14 +56,18 @@ func (s *Snapshot) HasFeed() bool { return s.feed != nil }
 func (s *Snapshot) ListDeliveredPages() []sparse.Extent { return slices.Clone(s.delivered) }
 
 // FollowWrites makes the feed, if there is one, also list the memory that keeps changing, each chunk just after the process
-// has written it. The feed then ends when the process should be frozen.
-func (s *Snapshot) FollowWrites() { s.followWritesUntil(time.Time{}) }
+// has written it. The feed then ends when the process should be frozen. avoidablePause is the time that the transfer of
+// that memory would take in the freeze, and bounds the wait unless it is 0.
+func (s *Snapshot) FollowWrites(avoidablePause time.Duration) {
+	s.followWritesUntil(time.Time{}, avoidablePause)
+}
 
-func (s *Snapshot) followWritesUntil(deadline time.Time) {
+func (s *Snapshot) followWritesUntil(deadline time.Time, savedTime time.Duration) {
 	if s.feed != nil {
 		s.feed.mu.Lock()
 		defer s.feed.mu.Unlock()
 		s.feed.follower = newFollower(s, deadline)
+		s.feed.follower.cadence.limitWait(savedTime)
 	}
 }
 

@@ -48,7 +48,7 @@ func TestFollowerSendsEachChunkAfterItsWriteAndStopsAtTheNextSweep(t *testing.T)
 	f.fill(arenaStart, chunkCount*chunkSize, 2)
 	d := f.beginMigration()
 	snapshot := d.receiveImage(Options{Live: true, Freeze: f.visitMappings})
-	snapshot.FollowWrites()
+	snapshot.FollowWrites(0)
 	follower, now := snapshot.feed.follower, time.Now()
 	follower.poll(now)
 	for _, index := range []uint64{3, 4, 5, 0, 1, 2} {

@@ -176,7 +176,7 @@ func (f *follower) isFinished(now time.Time) bool {
 	if deadline.IsZero() {
 		deadline = f.cadence.startTime.Add(max(minFollowTimeout, maxFollowWindowCount*f.cadence.computeStepWindow()))
 	}
-	return total.rewrittenBytes > total.sweptBytes || f.isSweepComplete() && f.isRewriting || !now.Before(deadline) ||
+	return total.rewrittenBytes > total.sweptBytes || f.isSweepComplete() && f.isRewriting || !now.Before(deadline) || f.cadence.hasTimedOut(now) ||
 		len(f.backlog) == 0 && (f.isSweepComplete() || f.cadence.isIdle(now, f.unsweptBytes, false))
 }
 

@@ -30,9 +30,10 @@ type observer struct {
 func (s *Snapshot) GetUnsampledBytes() uint64 { return s.unsampledBytes }
 
 // ObserveSweep returns when the process has made one sweep over the memory that a snapshot with Options.IsPresave has omitted,
-// or at deadline.
+// or at deadline, or when a longer wait would be out of proportion to the size of that memory.
 func (s *Snapshot) ObserveSweep(ctx context.Context, deadline time.Time) {
 	o := s.newObserver(time.Now())
+	o.cadence.limitWait(estimateTransferTime(o.watchedBytes))
 	for now := o.cadence.startTime; len(o.chunks) > 0 && now.Before(deadline) && !o.isFinished(now); o.poll(now) {
 		select {
 		case now = <-time.After(observerPollInterval):
@@ -77,5 +78,6 @@ func (o *observer) isFinished(now time.Time) bool {
 		return false
 	}
 	isIdle := o.cadence.isIdle(now, o.watchedBytes, o.isBurst(o.rewrittenBytes))
-	return !o.isBurst(o.watchedBytes-o.changedBytes) || isIdle && now.Sub(o.cadence.burstTime) >= o.cadence.describeSweep().duration/idleShareDivisor
+	return o.cadence.hasTimedOut(now) || !o.isBurst(o.watchedBytes-o.changedBytes) ||
+		isIdle && now.Sub(o.cadence.burstTime) >= o.cadence.describeSweep().duration/idleShareDivisor
 }

@@ -17,7 +17,7 @@ func (s *Snapshot) Prestage(ctx context.Context, deadline time.Time) error {
 	if s.feed == nil {
 		return nil
 	}
-	s.followWritesUntil(deadline)
+	s.followWritesUntil(deadline, estimateTransferTime(s.feed.changing.countBytes()))
 	for index := uint32(0); time.Now().Before(deadline); index++ {
 		listed, err := s.ListFeedBatch(ctx, index)
 		if err != nil || ctx.Err() != nil {

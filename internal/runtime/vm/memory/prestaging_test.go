@@ -75,7 +75,7 @@ func TestImageEqualsMemoryAfterRandomRefreshes(t *testing.T) {
 				options := Options{Live: true, OmitsPages: true, IsPresave: true, Prestages: true, Pool: f.pool, Freeze: f.visitMappings}
 				scanned, err := f.tracker.Capture(t.Context(), f.listMappings(), options)
 				check(t, err)
-				scanned.FollowWrites()
+				scanned.FollowWrites(0)
 				scanned.Discard()
 				r, now := &refresher{snapshot: scanned, follower: scanned.feed.follower}, time.Now()
 				for range 30 {

@@ -92,7 +92,7 @@ func TestFollowerLastsForOneSweepAtAnyStepTime(t *testing.T) {
 		m.fill(arenaStart, sweepModelChunkCount*chunkSize, 2)
 		d := m.beginMigration()
 		snapshot := d.receiveImage(m.buildOptions())
-		snapshot.FollowWrites()
+		snapshot.FollowWrites(0)
 		follower := snapshot.feed.follower
 		for follower.poll(m.now); !follower.isFinished(m.now); follower.poll(m.now) {
 			batch, err := follower.takeBatch(t.Context(), sweepModelChunkCount*chunkSize)
@@ -107,6 +107,52 @@ func TestFollowerLastsForOneSweepAtAnyStepTime(t *testing.T) {
 	})
 }
 
+func TestWaitForASweepIsBoundedByItsGain(t *testing.T) {
+	const sweptCount = sweepModelChunkCount
+	for name, test := range map[string]struct{ stepTime, savedTime, expected time.Duration }{
+		"steps longer than the timeout": {8 * time.Second, 300 * time.Millisecond, 0},
+		"sweep longer than the timeout": {time.Second, 500 * time.Millisecond, 4 * time.Second},
+		"move of 3 GB at 130 MiB/s":     {2 * time.Second, 22 * time.Second, sweptCount * 2 * time.Second},
+		"cut of 3 GB":                   {2 * time.Second, estimateTransferTime(3e9), sweptCount * 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := &sweepModel{sweptCount: sweptCount, stepTime: test.stepTime, isTimed: true}
+			m.start(t)
+			m.checkpoint()
+			m.fill(arenaStart, sweptCount*chunkSize, 2)
+			d := m.beginMigration()
+			snapshot := d.receiveImage(m.buildOptions())
+			snapshot.FollowWrites(test.savedTime)
+			follower, startTime := snapshot.feed.follower, m.now
+			for follower.poll(m.now); !follower.isFinished(m.now); follower.poll(m.now) {
+				batch, err := follower.takeBatch(t.Context(), sweptCount*chunkSize)
+				check(t, err)
+				d.readPages(snapshot, batch)
+				m.advanceTime(m.stepTime / 10)
+			}
+			if waitTime := m.now.Sub(startTime); waitTime < test.expected || waitTime > test.expected+m.stepTime/10 {
+				t.Errorf("the follower waited for %v, expected %v", waitTime, test.expected)
+			}
+			d.finish()
+		})
+	}
+}
+
+func TestObservationOfLittleMemoryDoesNotWaitForSlowSteps(t *testing.T) {
+	m := &sweepModel{sweptCount: sweepModelChunkCount, stepTime: time.Hour, isTimed: true}
+	m.start(t)
+	options := m.buildOptions()
+	options.IsPresave = true
+	first, err := m.tracker.Capture(t.Context(), m.listMappings(), options)
+	check(t, err)
+	defer first.Discard()
+	deadline := time.Now().Add(time.Minute)
+	if first.ObserveSweep(t.Context(), deadline); !time.Now().Before(deadline) {
+		t.Error("the observation lasted until its deadline")
+	}
+}
+
 func TestRefresherKeepsPrestagedPagesCurrentForFurtherSweeps(t *testing.T) {
 	m := &sweepModel{sweptCount: sweepModelChunkCount, stepTime: 750 * time.Millisecond, isTimed: true}
 	m.start(t)
@@ -116,7 +162,7 @@ func TestRefresherKeepsPrestagedPagesCurrentForFurtherSweeps(t *testing.T) {
 	options.IsPresave, options.Prestages, options.Pool = true, true, m.pool
 	scanned, err := m.tracker.Capture(t.Context(), m.listMappings(), options)
 	check(t, err)
-	scanned.FollowWrites()
+	scanned.FollowWrites(0)
 	scanned.Discard()
 	r, faultingStepCount := &refresher{snapshot: scanned, follower: scanned.feed.follower}, 0
 	for m.stepCount < sweepModelChunkCount*5/2 {
@@ -166,7 +212,7 @@ func TestFollowerOfAnAbortedMigrationConfirmsNoPage(t *testing.T) {
 	f.checkpoint()
 	f.fill(arenaStart, chunkSize, 2)
 	aborted := f.beginMigration().receiveImage(Options{Live: true, Freeze: f.visitMappings})
-	aborted.FollowWrites()
+	aborted.FollowWrites(0)
 	follower, now := aborted.feed.follower, time.Now()
 	follower.poll(now)
 	clear(f.tracker.policy.chunks)

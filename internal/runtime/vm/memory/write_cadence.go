@@ -16,6 +16,10 @@ const (
 	minStepWindow      = 100 * time.Millisecond
 	// A gap between two bursts is forgotten after gapLifetimeFactor times its length, so one slow step has no lasting effect.
 	gapLifetimeFactor = 4
+	// A wait for a sweep lasts at most maxWaitFactor times the transfer that it can save. A move has measured its link, and a cut
+	// assumes assumedBytesPerSecond.
+	maxWaitFactor         = 8
+	assumedBytesPerSecond = 128 << 20
 )
 
 // StepTimeFunc is the type of Options.GetStepTime.
@@ -35,6 +39,8 @@ type writeGap struct {
 type writeCadence struct {
 	getStepTime StepTimeFunc
 	previous    sweepHistory
+	// timeout counts from startTime. 0 means none.
+	timeout time.Duration
 	// burstTime is that of the latest burst, or startTime before the first.
 	startTime, burstTime time.Time
 	recentGaps           []writeGap
@@ -42,6 +48,19 @@ type writeCadence struct {
 }
 
 func (c *writeCadence) start(now time.Time) { c.startTime, c.burstTime = now, now }
+
+// limitWait takes the duration of the transfer that the wait can save.
+func (c *writeCadence) limitWait(savedTime time.Duration) { c.timeout = maxWaitFactor * savedTime }
+
+// hasTimedOut is true from the start if the timeout is too short to contain a burst for certain.
+func (c *writeCadence) hasTimedOut(now time.Time) bool {
+	return c.timeout > 0 && max(now.Sub(c.startTime), c.computeStepWindow()) >= c.timeout
+}
+
+// estimateTransferTime returns the argument of limitWait for a cut, which can always afford minRewrittenTime.
+func estimateTransferTime(byteCount uint64) time.Duration {
+	return max(minRewrittenTime/maxWaitFactor, time.Duration(float64(byteCount)/assumedBytesPerSecond*float64(time.Second)))
+}
 
 func (c *writeCadence) recordBurst(now time.Time) {
 	gap := writeGap{now.Sub(c.burstTime), now}
