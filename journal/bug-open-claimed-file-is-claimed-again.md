@@ -4,8 +4,8 @@ Found by an independent test of the fixes (model-labelled). The first kept the i
 
 Cause: the old name then stays, but the publication ended the [claim](claims.md).
 
-Fix: a publication with unwritten paths extends the job's claims of renames.
+Fix: a publication that leaves the old name extends its claim.
 
 Test: `test/regression/reports/open-claimed-file-is-claimed-again` and `TestClaimOfARenameOutlastsAPartialPublicationAndNoneOutlastsAResume`.
 
-Cost: until then no other job can rename a new file at those paths.
+Cost: until then no other job can rename a new file at that path.

@@ -54,7 +54,7 @@ An independent test (model-labelled) found these within 20 minutes. Most have a 
 | The winner of a `mkdir` rolled back, and its replay found the directory that the loser had published | A restarted server asks for its claims beyond the checkpoint, and hides those directories |
 | A loser was `COMPLETED` before the directory existed | Its end waits for the winner's claim. The leader keeps that only in memory |
 | A resume reset the published sequence, and so revived ended claims | A claim has the job's requeue time |
-| The old name of a renamed, open file outlasted the claim | A publication with unwritten paths extends the claims of renames |
+| The old name of a renamed, open file outlasted the claim | A publication extends the claims of the names that it leaves |
 | A holder without a slot and waiters with slots deadlocked | It loses the lock after 15 s. A restart with a lock that another job has is a conflict |
 | A reader waited for another job's open transaction, and failed | It proceeds after 1 s |
 | Each task created its own database | An empty file that an open has created moves to the published one too |
@@ -87,6 +87,7 @@ Six tasks with 120 claims by name and 144 updates under locks took 37 to 49 s an
 - Other users' jobs, jobs that do not publish the path, and programs outside the cluster take no part. A second `mkdir` by one of them is not detected.
 - A directory that follows a test and gets a file, such as a lock directory with a PID file, is detected only if the files conflict.
 - A `mkdir` without a leader is not detected if the winner's claim has ended before the leader answers. Nor is one beyond a job's 64 saved claims after a change of leader.
+- A placeholder vanishes if the winner has removed its directory: [the options](bug-removed-directory-keeps-its-claim.md).
 - A job that keeps taking a lock directory keeps the others waiting until it pauses for a publication.
 - Linux keeps a lock on a directory from FUSE, so it has no claim. Nor is a file refreshed that was opened before the lock of another file. Both end as conflicts.
 - None of this has run on NFS.

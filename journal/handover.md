@@ -74,4 +74,18 @@ After the reproducers passed, the first test still failed in 22 of 60 seeds. It 
 | Its output also created that path again after the user had removed it | Only a resume restores an input |
 | A published `chmod` was undone on a file that the user moved away and back | A superseded update is not reverted |
 
+Two later runs with all operations, of 150 seeds each, failed in 10 and in 3. A throwaway shrinker cut each to at most eight turns, and `TestShortHistoriesMatchAPlainDirectory` has those that are fixed:
+
+| Fault | Fix |
+|---|---|
+| A touched or restored input kept the job's copy, although no mark tells that from someone else's. So did a file whose other hard link had changed | Both are handed over at their first lookup, whatever the base has |
+| A file that the user moved onto an equal one passed for the job's | Only the mark for that path counts |
+| A resume undid a `chmod` that only the rolled-back run had seen | The tree lists the adopted modes |
+| A listing, and so the rename of a directory, missed a `chmod` | It compares permissions |
+| A new link of a published file was a copy until the job's end, which then undid a `chmod` | It is linked to the published file. The final join skips a file with other permissions |
+| A resume restored only one hard link | All its names get a sequence |
+
+With `redeliver` and `resume-unseen`, which are now on, 120 seeds pass. With `hard-link`, a run of up to 100 seeds still had two failures. In one, a write did not end like a plain directory's after the rename of a directory
+with another link of the file. In the other, a resume failed for a missing original. The user's consumer now separates the links that it moves out of the base, which is the known `outside-hard-link-stays-old`.
+
 `failingOperations` lists the operations with which some seeds still fail. `-shared-operations` turns them on.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
 // A claim gives one of an owner's jobs the right to an atomic operation in a shared directory, until the directory has the result.
@@ -69,11 +70,13 @@ func (s *jobSet) loadClaims() map[claimKey]*claim {
 	return s.claims.byKey
 }
 
-// extendRenameClaims precedes the recording of a publication up to sequence that may have left the old name of a renamed file.
-func (s *jobSet) extendRenameClaims(j *job, sequence uint64) {
-	for _, other := range s.loadClaims() {
-		if other.holder == j && other.GetIsRename() && s.isClaimLive(j, other.SavedClaim) {
-			other.Sequence = max(other.GetSequence(), sequence+1)
+// extendRenameClaims precedes the recording of a publication, which may have left the old names of renamed files.
+func (s *jobSet) extendRenameClaims(j *job, written *gangpb.DeliverOutputResponse) {
+	for _, unwritten := range written.GetUnwrittenPaths() {
+		truePath := dirformat.GetTruePath(j.GetSpec().GetWorkingDirectory(), dirformat.GetRemovedPath(string(unwritten)))
+		found := s.loadClaims()[claimKey{j.GetOwner().GetName(), dirformat.ComputeClaimKey(dirformat.RenameClaimKind, truePath)}]
+		if found != nil && found.holder == j && s.isClaimLive(j, found.SavedClaim) {
+			found.Sequence = max(found.GetSequence(), written.GetPublishedSequence()+1)
 		}
 	}
 }
@@ -88,7 +91,7 @@ func (c *Core) findClaim(j *job, key uint64) *claim {
 
 func (c *Core) isLockForfeit(held *claim) bool {
 	j := held.holder
-	isWaiting := !j.isPlaced() && !j.GetState().IsFinal() && j.GetState() != stateSuspended
+	isWaiting := !j.isPlaced() && !j.GetState().IsFinal() && (j.GetState() != stateSuspended || j.GetPreemptedBy() != "")
 	return held.GetLockIncarnation() != 0 && isWaiting && c.uptime-j.waitingSince > unplacedLockTimeout && !j.NeedsPublication()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/leader"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
 func (h *harness) expectClaim(job *gangpb.Job, claim *gangpb.Claim, isGranted bool) {
@@ -64,13 +65,16 @@ func TestClaimOfALockGoesToAWaiterAndEndsWithARestart(t *testing.T) {
 func TestClaimOfARenameOutlastsAPartialPublicationAndNoneOutlastsAResume(t *testing.T) {
 	h := newHarness(t, 3)
 	holder, waiter := h.run(newPublishingSpec()), h.run(newSpec(1))
-	rename := &gangpb.Claim{Key: 1, Sequence: 7, IsRename: true}
+	rename := &gangpb.Claim{Key: dirformat.ComputeClaimKey(dirformat.RenameClaimKind, "/run/item"), Sequence: 7, IsRename: true}
+	other := &gangpb.Claim{Key: 1, Sequence: 7, IsRename: true}
+	h.expectClaim(holder, other, true)
 	h.expectClaim(holder, rename, true)
 	call, _ := h.expectDelivery(1, 0)
-	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 9, UnwrittenPaths: [][]byte{[]byte("item")}}})
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 9, UnwrittenPaths: [][]byte{[]byte(dirformat.GetRemovalPath("item"))}}})
 	h.failOver()
 	h.advance(time.Second)
 	h.expectClaim(waiter, rename, false)
+	h.expectClaim(waiter, other, true)
 	h.commitOutput(holder, failure)
 	call, _ = h.expectDelivery(2, 9)
 	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{}})

@@ -109,9 +109,7 @@ func (d *deliverer) recordPublication(j *job, hostName string, checkpoint *gangp
 		writer = "host " + hostName
 	}
 	j.publication = publicationTask{}
-	if len(written.GetUnwrittenPaths()) > 0 {
-		d.extendRenameClaims(j, written.GetPublishedSequence())
-	}
+	d.extendRenameClaims(j, written)
 	j.Publication = &gangpb.Publication{
 		CheckpointId: checkpoint.GetId(), Sequence: written.GetPublishedSequence(), IsPartial: previous.GetIsPartial() || written.GetIsPartial(),
 		Warnings:       mergeWarnings(previous.GetWarnings(), written.GetWarnings()),

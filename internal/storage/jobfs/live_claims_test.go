@@ -291,6 +291,11 @@ func TestRestartWithALockThatAnotherJobHasTakenIsAConflict(t *testing.T) {
 		j.Checkpoint(j.mount)
 		Check(unix.Close(descriptor))
 		j.waitForLockClaims(t)
+		other.mount.RunScript(t, "! flock -w 0.1 lock true")
+		// The job waits for hosts until it has forfeited its claim.
+		j.claims.mu.Lock()
+		clear(j.claims.holders)
+		j.claims.mu.Unlock()
 	}
 	restarted.restart()
 	waitUntil(t, "the lock is contested", func() bool {

@@ -6,7 +6,7 @@ import (
 	"path"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
 // A job changes a live base privately until a publication, so an operation that only one job may win needs an arbiter. A claim
@@ -53,11 +53,13 @@ type claimKind string
 
 const (
 	claimMkdir  claimKind = "mkdir "
-	claimRename claimKind = "rename "
+	claimRename claimKind = dirformat.RenameClaimKind
 	claimLock   claimKind = "lock "
 )
 
-func (k claimKind) computeKey(truePath string) uint64 { return xxh3.HashString(string(k) + truePath) }
+func (k claimKind) computeKey(truePath string) uint64 {
+	return dirformat.ComputeClaimKey(string(k), truePath)
+}
 
 // claimState is a server's part of the arbitration.
 type claimState struct {

@@ -43,6 +43,8 @@ type sharingState struct {
 
 	locks       []heldLock
 	lockWaiters []*call
+	// interruptedOwners have had no lock request since an interrupted wait.
+	interruptedOwners map[uint64]bool
 	// lockClaim may be nil. Until queryExpiry, a transaction of SQLite does not ask for another job's claim.
 	lockClaim       *lockClaim
 	queryExpiry     time.Time

@@ -137,6 +137,10 @@ func (s *Server) removeLocks(node *Inode, isRemoved func(heldLock) bool) {
 
 func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 	requested, sharing := newRequestedLock(c.mount, request), c.node.getSharing()
+	if sharing.interruptedOwners[request.Owner] {
+		c.lock.followsInterrupt = true
+		delete(sharing.interruptedOwners, request.Owner)
+	}
 	conflict, hasConflict := findConflict(sharing.locks, requested)
 	if !hasConflict {
 		if err := s.claimLock(c, requested); err != nil {
@@ -259,6 +263,12 @@ func (s *Server) cancelLockWait(c *call, requestID uint64) {
 		return waiter.session == c.session && waiter.request.Id == requestID
 	})
 	if index >= 0 {
+		if request := sharing.lockWaiters[index].request.GetSetLock(); request.Wait && s.config.Arbiter != nil {
+			if sharing.interruptedOwners == nil || len(sharing.interruptedOwners) >= maxLockWaiterCount {
+				sharing.interruptedOwners = map[uint64]bool{}
+			}
+			sharing.interruptedOwners[request.Owner] = true
+		}
 		s.completeLocked(sharing.lockWaiters[index], wire.GuestError(unix.EINTR), nil)
 		sharing.lockWaiters = slices.Delete(sharing.lockWaiters, index, index+1)
 	}

@@ -41,8 +41,8 @@ type lockClaim struct {
 	truePath string
 	// nodes are the files that have or had the path, and whose locks need the claim.
 	nodes map[*Inode]struct{}
-	// isBusy is set while the waiters learn that another job holds the lock.
-	isGranted, isBusy bool
+	// isDenied is set while the waiters learn of a denial, and isBusy if another job then holds the lock.
+	isGranted, isDenied, isBusy bool
 	// mayEnd means that the claim ends with the job's last lock, which closes unused.
 	mayEnd bool
 	unused chan struct{}
@@ -56,6 +56,8 @@ type sharedLockProgress struct {
 	mayProceed bool
 	// hasQueried is set by queryLockClaim, and hasRefreshed by refreshLockedFile.
 	hasQueried, hasOtherClaim, hasRefreshed bool
+	// followsInterrupt means that the owner's previous request was a wait that a signal has ended.
+	followsInterrupt bool
 	// waitTime is when the call began to wait for the claim.
 	waitTime time.Time
 }
@@ -141,7 +143,8 @@ func (s *Server) claimLock(c *call, requested heldLock) error {
 		c.lock.mayProceed, sharing.queryExpiry = true, time.Now().Add(sqliteReadPeriod)
 		return nil
 	}
-	if claim.isBusy && !c.request.GetSetLock().Wait && time.Since(c.lock.waitTime) > timeout {
+	// The tracer repeats an interrupted wait as a call that does not wait, and that no cut can interrupt.
+	if !c.request.GetSetLock().Wait && (claim.isBusy && time.Since(c.lock.waitTime) > timeout || claim.isDenied && c.lock.followsInterrupt) {
 		return wire.GuestError(unix.EAGAIN)
 	}
 	sharing.lockWaiters = append(sharing.lockWaiters, c)
@@ -208,8 +211,9 @@ func (s *Server) runLockClaim(key uint64, claim *lockClaim) {
 				s.tree.addContestedLock(claim.truePath)
 				isRestored = false
 			}
+			claim.isDenied = true
 			s.resumeLockWaiters(claim)
-			claim.isBusy = false
+			claim.isDenied, claim.isBusy = false, false
 			s.sleepUnlocked(delay/2 + rand.N(delay))
 			delay = min(2*delay, maxClaimPollDelay)
 			continue
@@ -328,5 +332,14 @@ func (s *Server) recordGuardedChange(directory *Inode) {
 func (s *Server) recordGuardedWrite(node *Inode) {
 	if len(s.claims.locks) > 0 && len(node.Links) > 0 && !isLogEntry(node.Links[0], s.config.PublishedPaths.Logs) {
 		s.recordGuardedChange(node.getParent())
+	}
+}
+
+// recordSavedLocks precedes a snapshot. A restart from it has the job's locks again, so their claims must last until a later one.
+func (s *Server) recordSavedLocks() {
+	for _, claim := range s.claims.locks {
+		if claim.isUsed() {
+			s.claims.guardedChangeCount++
+		}
 	}
 }

@@ -27,7 +27,7 @@ var (
 
 // failingOperations are left out of the tests of a shared directory, because some seeds fail with them. The values are the reasons.
 var failingOperations = map[string]string{
-	"hard-link": "a change of attributes, or one through a name that the job then removes, may not reach the other hard links of a file",
+	"hard-link": "a rename may separate a file from its other hard links, and a resume may miss the original of one",
 }
 
 // sharedModelInput has times that no file system rounds to the same value.

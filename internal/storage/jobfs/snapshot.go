@@ -45,6 +45,7 @@ func (s *Server) Snapshot() (*Snapshot, error) {
 	s.expireReplacedInodes(time.Now().Add(replacedInodeLifetime))
 	s.saveOpenBaseFiles()
 	s.tree.pruneContestedDirectories()
+	s.recordSavedLocks()
 	snapshot, storage := &Snapshot{server: s, tree: s.tree.Encode(), unusedObjects: map[fsvolume.ObjectKey]*session{}}, s.storage
 	snapshot.tree.Locks = s.encodeLocks()
 	snapshot.waitForFiles = storage.queueTask(func() error {

@@ -3,6 +3,7 @@ package dirformat
 import (
 	"bytes"
 	"slices"
+	"strings"
 )
 
 // maxCoverBytes bounds the paths of a cover, which is part of a job's record.
@@ -13,6 +14,11 @@ const removalPrefix = RecordPrefix + "removals"
 
 // GetRemovalPath returns what stands for the removal of jobPath in a cover.
 func GetRemovalPath(jobPath string) string { return removalPrefix + "/" + jobPath }
+
+// GetRemovedPath reverses GetRemovalPath. It returns any other path unchanged.
+func GetRemovedPath(coveringPath string) string {
+	return strings.TrimPrefix(coveringPath, removalPrefix+"/")
+}
 
 // CoverPaths returns a short, sorted list of job paths such that each of jobPaths is at or below one of them. It shortens the deepest paths
 // until the list fits, and those of removals first.

@@ -1,0 +1,15 @@
+# A directory vanished after `makedirs` (open)
+
+Found by an independent test of [claims](claims.md) (model-labelled). One job created and removed `scratch`. Before its publication, a second job called `os.makedirs("scratch", exist_ok=True)`, and its later write got `ENOENT`.
+Before claims, this worked.
+
+Cause: `rmdir` does not end the claim, because a lock directory must exclude others until what it guarded is published. The loser's placeholder goes with the claim.
+
+Considered, and not built:
+
+- End the claim at `rmdir` if nothing outside the directory has changed. That fixes the script, but a real user of a scratch directory writes results too.
+- Keep the placeholder if its job examines it after `EEXIST`, as `makedirs` does. A waiter that checks a lock directory's age would then publish that lock for good.
+
+`mkdir -p` is not affected, and neither is a job that puts a file in the directory before the claim ends.
+
+Test: `test/regression/reports/removed-directory-keeps-its-claim`, an expected failure.
