@@ -24,3 +24,5 @@ Cost: An urgent move sends all changing memory in its blackout: 22 s for 3 GB at
 A suspension may have to save again what an aborted presave had sent.
 
 What remains: A move that is already following when its source gets SIGTERM is not cut short. It ends within its timeout above.
+
+A sweep of 17 s is still followed to its end. In one run of `bench/pause/run` with 2,200 MiB, half of them changing, two cuts paused for 62 and 25 ms, and each stored 1.02 times its changes.
