@@ -302,3 +302,18 @@ The job has about 35 s of steps left after the last outage, which slow injection
 | From reading: the job's successor has no work at risk, but the checker requires the same wait of it | No job is submitted during an outage |
 
 The variant with the short outages timed out after two of its five faults, when a submission took 47 s at the highest load. It was not repeated.
+
+## The campaign after the work on a save's tail
+
+`-seed 4101 -rounds 2 -limited-rounds 2 -file-rounds 1`, three rounds at once on 8 CPUs of a machine that a full test run also used.
+
+| Commit | Faults | Violations | Jobs that succeeded | Rollbacks | Most intervals lost | Largest store |
+|---|---|---|---|---|---|---|
+| 9181cf57, beside a benchmark of 32 hosts on the same CPUs | 90 | **3**, all with seed 4102 | 141 | 114 | 0.89 | 108 MiB |
+| 53231f55, seed 4102 alone | 18 | 0 | 24 | 19 | 0.39 | 84 MiB |
+| 53231f55 | 90 | 0 | 108 | 126 | 0.89 | 109 MiB |
+
+Two violations were jobs that succeeded although no observer saw them run. The manager's log has them running from 52.6 to 55.0 s and from 67.6 to 70.3 s. The history has no record of any kind from 49.8 to 57.9 s and from 69.0 to 71.2 s.
+The third was a restart with no fault, dated 71.2 s. The log has it at 66.2 s, 0.2 s after the crash of that host, within the injected fault. No status of any job was recorded from 64.1 to 71.2 s.
+
+So the test's observers stalled, and the jobs did what was promised. Each record is written to a file under one mutex, which a stall of the shared disk would explain; that is not confirmed. The test is unchanged, and can fail so again.
