@@ -11,6 +11,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [memory-capture](memory-capture.md): Write protection or a plain copy
 - [checkpoint-cost](checkpoint-cost.md): What a checkpoint costs a running job
 - [short-pauses](short-pauses.md): A pause that hardly grows with memory
+- [sweep-windows](sweep-windows.md): How long a cut or move waits for a rank's sweep
+- [steps-around-saves](steps-around-saves.md): Why steps were slow during and after a save
 - [page-hash](page-hash.md): The hash that decides whether two pages are equal
 - [huge-pages](huge-pages.md): Keeping huge pages through cuts
 - [admission-and-cut-times](admission-and-cut-times.md): Admission, the choice of replicas, and when a cut starts
@@ -28,6 +30,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [background-transfers](background-transfers.md): Saving without slowing the job's messages
 - [save-rate](save-rate.md): Why saves left the link idle
 - [slow-replicas](slow-replicas.md): A slow path to a replica host
+- [save-tail](save-tail.md): The last hosts of a save
 - [save-cost](save-cost.md): The CPU time of a save
 - [disk-account](disk-account.md): One account of disk bytes
 - [replica-replacement](replica-replacement.md): A replica's fault concerns one image
@@ -36,7 +39,9 @@ Each file records one decision: the problem, the options with their figures, and
 
 - [guest-library](guest-library.md): Timing the MPI calls of unmodified programs
 - [straggler-detector](straggler-detector.md): Telling a slowed rank from one with more work
+- [critical-ranks](critical-ranks.md): Stragglers in serial phases, groups and polling ranks
 - [remedies](remedies.md): When to re-pin, throttle or move
+- [cheaper-moves](cheaper-moves.md): Where a move's time goes, and when one starts
 - [noise-that-hides](noise-that-hides.md): Noise that the policy missed, and one cost model
 - [destinations](destinations.md): Where a rank moves to
 - [migration-blackout](migration-blackout.md): The time for which a move stops the job
@@ -103,6 +108,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [explicit-changes](explicit-changes.md): A transfer applies only explicit changes
 - [interrupted-publications](interrupted-publications.md): A publication through a crash of its writer
 - [handover](handover.md): A published path belongs to the host again
+- [claims](claims.md): One winner among jobs for a name or a lock
+- [former-outputs](former-outputs.md): What a successor gets of files that were published and undone
 - [lost-files](lost-files.md): Open files that lose their name
 - [locked-updates](locked-updates.md): Updates under a lock
 
@@ -156,6 +163,8 @@ Each file records one decision: the problem, the options with their figures, and
 - [goodput](goodput.md): How goodput is measured
 - [noise-benchmark](noise-benchmark.md): Noise that is defined by what it does to plain MPI
 - [full-size-job](full-size-job.md): 256 ranks of 8 GB
+- [scaled-night](scaled-night.md): That job's proportions on one machine
+- [cost-of-the-fixes](cost-of-the-fixes.md): Three suspected regressions of speed
 - [first-separate-machines](first-separate-machines.md): The first run on separate machines
 - [many-ranks-on-one-machine](many-ranks-on-one-machine.md): 256 ranks on one machine
 - [thousand-machines](thousand-machines.md): Three jobs of 256 ranks on 1,000 machines
