@@ -28,7 +28,7 @@ The original `full-disk-discards-all-copies` required an aborted cut as proof of
 The original `locked-update-is-lost-silently` now times out, because it waits for one job's end while another holds the lock. [changed-tests](changed-tests.md) compares the adopted forms.
 
 Further tests of 2566f39d and of the fixes reported 56 bugs, and later 26. Eight of the former and 16 of the latter were regressions of the fixes.
-**Thirteen of those came from claims**, in two tests of about 30 minutes each, and included four deadlocks. The fixes of the second test's finds have had no tester. If a third finds as many, claims for locks should be removed again.
+**Twelve of those came from claims**, in two tests of 20 to 30 minutes each, and included three deadlocks. The fixes of the second test's finds have had no tester. If a third finds as many, claims for locks should be removed again.
 
 ## What the fixes leave
 
