@@ -239,3 +239,26 @@ A reader who wrote none of them (model-labelled) compared each changed or delete
 | `leads/paused-agent-lets-masked-program-run` | Stricter: it must pass |
 
 The remaining changes add tests, or follow a new name or signature.
+
+## Review of the changes since 63f684ac (2027-01-10)
+
+An independent review (model-labelled) compared each changed or deleted test at 8ce89ccd with 63f684ac, and four reproducers with their original scripts. It ran only what the table mentions, the scripts once each.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `coordinator/testdata/slow_replica` | Replaced by `slow_replica_test.go`, on modelled links | More cases, but nothing asserted a request's size, that it is optional, or that a hung copy waits. `TestHungCopyRequestsAnOptionalReplacementAfter30Seconds` now does. **Still looser**: it allows 34 s, from 31, because the request now comes after 33.5 s. No case has a report without a byte count, and the others check outcomes instead of each command |
+| The coordinator's `TestScenarios` | The scripts omit link probes and the check of the holders before a commit | **Looser** only in that a surplus request of these two kinds passes |
+| `limits/presave-sends-swept-memory` | 75% of the memory changes instead of all, the link is unlimited, and the interval is 1 h | Stricter in its bounds: 441 MiB instead of 470, a limit on presaved bytes, and the output. **Looser in its workload**: the default interval, which bounds the observation, is not covered. The original passes, with 406 MiB |
+| `workflows/replay-resubmits-expired-job` | Stops the restored `sbatch`, and removes the job after the crash | Stricter in its race, and it fails with 63f684ac. **Looser in CI**: the expiry needs `EXPIRE=1`. The original passes with `REMOVE=1` |
+| `limits/full-disk-discards-all-copies` | The bound is the original's 855 MiB again, from 1,100 | Stricter. It forbids the aborted cut that the original requires, so the original fails at that precondition, and neither bounds the traffic after an abort |
+| `files/locked-update-is-lost-silently` | The second job's lock is shared, because an exclusive one now waits | As strict: it fails with 2566f39d, with the lost entry |
+| `TestRestoreOfAnOlderBackup` | Requires the restored run's result, instead of a replay | As strict, for the changed behavior. **Looser in coverage**: no real cluster continues from the original managers' checkpoint |
+| `clients/removed-host-takes-batch-log` | The host is removed while it is down, without a drain | As strict. `operator/drain-leaves-only-log-of-batch-job` has the drain, and requires the log |
+| `TestMoveIsDirectOnlyIfAPrecopyWouldCostMore`, two more tests of direct moves, `TestMoveFollowsTwoFailedOnes` | New prices, a smaller image and a faster link. The case of 60 GB is gone | As strict, for the changed behavior. `TestDirectMoveOverASlowLinkIsAbortedAndNotRepeated` fails if a direct move's cost is ignored |
+| `TestOnlyStrongNoiseMovesRanksDuringASave` | Replaced: weak noise waits 5 s, instead of until the save ends | As strict, for the changed behavior |
+| `coordinator/testdata/failed_replica` | A confirmed copy on a dead host is sent again | As strict: the abort is still required if no host is left |
+| `reports/dashboard-holds-sqlite-database` | Its expected failure has `FAILED` instead of `COMPLETED` | The script is unchanged, and still fails |
+| `TestRandomSharedDirectoryMatchesAPlainDirectory`, `TestRandomRacesLoseNoRecord` | The first has claims and two more operations, so its seeds give other schedules. The second runs without claims, as before | Stricter, and as strict |
+| `TestPlanesHoldOneByteOfEachWord`, `TestExchangeMovesAllProcessesAndIsUndone`, `TestPinReleasesThePresavedPagesThatItReplaces` | More lengths and both implementations, one more step, one more assertion | Stricter |
+
+The remaining changes add tests, or follow a new name, field or signature in the tests of `zone`, `vm`, `memory`, `jobfs`, `pacing`, `leader` and `state`, the simulation and the reproducers' library.

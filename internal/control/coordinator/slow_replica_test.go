@@ -288,6 +288,18 @@ func TestStallThatIsShorterThanAWholeImageRedirectsNothing(t *testing.T) {
 	}
 }
 
+func TestHungCopyRequestsAnOptionalReplacementAfter30Seconds(t *testing.T) {
+	s := newLinkScenario(t, "hosts=(a,b,c)")
+	s.receiveFactors["replica-of-c"] = -1
+	s.runLine("checkpoint")
+	// The transfer stops after its first second, and rates are judged in windows of 3 s.
+	stallSeconds := s.runUntil(func() bool { return s.countLines("replace=") > 0 }) - 1
+	const expected = "leader <- PlanCheckpoint replace=(writer=c size=1024MiB excluded=[replica-of-c] optional=true)"
+	if stallSeconds < 29 || stallSeconds > 34 || s.countLines(expected) != 1 {
+		t.Errorf("the request came after a stall of %.1f s, expected %q after 29 to 34 s:\n%s", stallSeconds, expected, strings.Join(s.lines, "\n"))
+	}
+}
+
 func TestPathThatLagsInTwoCutsIsReplacedInTheSecond(t *testing.T) {
 	s := newLinkScenario(t, "hosts=(a,b,c)")
 	s.changeShares, s.receiveFactors["replica-of-c"] = map[string]float64{"a": 0.4, "b": 0.4, "c": 0.4}, 4
