@@ -17,7 +17,7 @@ Its plain MPI drifts by 20%. It gives small pages to plain MPI, so `gang`'s huge
 | The first pause | 0.11 to 0.41 s, against 0.05 to 0.11 s later. The rank still has small pages, and staging memory is not yet resident |
 | The collapse, and populating staging memory | They fill the agent's CPU in the first seconds, mostly with the first touch of pages that the hypervisor must supply. Steps took 0.8 to 1.3 times plain MPI's meanwhile |
 | The agent's threads on the ranks' CPUs | 0.7% of those CPUs' samples in a run with three saves, which is the copy in the pauses |
-| Memory bandwidth, cache, sibling hyperthreads | The computation takes 1 to 12% longer in a later save than before it, with the pause. Without counters these cannot be told apart. Twelve ranks and six agents on one memory bus should lose more |
+| Memory bandwidth, cache, sibling hyperthreads | The computation takes 3 to 16% longer in a later save at 10 Gbit/s than before it, with the pause. Without counters these cannot be told apart. Twelve ranks and six agents on one memory bus should lose more |
 | A raised CPU weight delays the tunnels of separate machines | A wrong guess for the quiet step of 744 against 586 ms. On nine machines the weight was normal in nearly all samples, and the tunnel waited about as long when it was raised. That step remains unexplained |
 
 ## Restoring split huge pages
@@ -34,7 +34,7 @@ The collapse ran only just after a checkpoint, and not after each.
 
 | `constant 384`, alternating | Parent | With the change |
 |---|---|---|
-| Huge pages of a rank, 6 s after the second cut, MiB | 60 | 382 |
+| Huge pages of a rank, 6 s after the second cut, in one and two of the runs, MiB | 60 | 382 |
 | Step after that cut, against the step before it | 0.99, 1.02, 1.01 | 0.88, 1.10, 1.01 |
 
 **The huge pages return, but no gain in step time shows.** One earlier run of the parent had 1.07, until the next collapse. A streaming stencil depends little on the TLB; [random reads](huge-pages.md) take twice as long with small pages.
