@@ -81,6 +81,7 @@ Milliseconds for each call of one `sbatch` job, in three alternating runs on fou
 | An insertion into SQLite | 4.5 to 5.3 | 5.5 to 5.9 |
 
 Six tasks with 120 claims by name and 144 updates under locks took 37 to 49 s and 132 to 164 checkpoints. All six runs were exact, four of them with a killed manager and a killed host.
+These figures are from the first version, in which an append under a lock waited for no publication. Of 13 later runs with those faults, one failed: a descriptor that a restart had restored did not move at its lock. The 11 after that fix were exact.
 
 ## What remains
 

@@ -74,7 +74,7 @@ After the reproducers passed, the first test still failed in 22 of 60 seeds. It 
 | Its output also created that path again after the user had removed it | Only a resume restores an input |
 | A published `chmod` was undone on a file that the user moved away and back | A superseded update is not reverted |
 
-Two later runs with all operations, of 150 seeds each, failed in 10 and in 3. A throwaway shrinker cut each to at most eight turns, and `TestShortHistoriesMatchAPlainDirectory` has those that are fixed:
+A later run with all operations failed in 10 of 150 seeds, and the first fixes uncovered two more faults. A throwaway shrinker cut each to at most eight turns, and `TestShortHistoriesMatchAPlainDirectory` has those that are fixed:
 
 | Fault | Fix |
 |---|---|
@@ -85,7 +85,7 @@ Two later runs with all operations, of 150 seeds each, failed in 10 and in 3. A 
 | A new link of a published file was a copy until the job's end, which then undid a `chmod` | It is linked to the published file. The final join skips a file with other permissions |
 | A resume restored only one hard link | All its names get a sequence |
 
-With `redeliver` and `resume-unseen`, which are now on, 120 seeds pass. With `hard-link`, a run of up to 100 seeds still had two failures. In one, a write did not end like a plain directory's after the rename of a directory
-with another link of the file. In the other, a resume failed for a missing original. The user's consumer now separates the links that it moves out of the base, which is the known `outside-hard-link-stays-old`.
+With `redeliver` and `resume-unseen`, which are now on, 120 seeds pass. With `hard-link`, an unfinished run of 100 seeds still had two failures. A rename separates a file from the links that the tree lacks, which is
+the expected failure `renamed-hard-link-is-separated`. The writer could link the rename's source instead of copying it; that was not tried. And a resume failed for a missing original, which was not shrunk. The user's consumer now separates the links that it moves out of the base, which is the known `outside-hard-link-stays-old`.
 
 `failingOperations` lists the operations with which some seeds still fail. `-shared-operations` turns them on.
