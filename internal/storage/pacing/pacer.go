@@ -29,8 +29,6 @@ const (
 	pollInterval = time.Millisecond
 	// The deadline raises the rate to at most maxFloorRate. A path's window bounds the queue that this builds.
 	maxFloorRate = 16 << 30
-	// noisySaveRate exceeds what a tunnel in user space carries.
-	noisySaveRate = 1 << 30
 )
 
 // Config configures a Pacer.
@@ -179,7 +177,7 @@ func (p *Pacer) grantChunksLocked(now time.Time) time.Duration {
 		default:
 			byteCount := max(int(rate*chunkTime.Seconds()), minChunkBytes)
 			if p.isLateLocked(now, f, rate) {
-				byteCount = min(byteCount, f.path.getLateWindowBytes()/2)
+				byteCount = min(byteCount, f.path.lateWindow.getBytes()/2)
 			}
 			if f.remainingBytes < byteCount+byteCount/2 {
 				byteCount = f.remainingBytes
@@ -214,9 +212,6 @@ func (p *Pacer) selectRateLocked(now time.Time) float64 {
 	for _, f := range p.waiting {
 		if !slices.Contains(transfers, f.transfer) {
 			rate := f.transfer.computeFloorRate(now)
-			if p.ignoresDelayLocked(now, f) {
-				rate = max(rate, noisySaveRate)
-			}
 			if p.keepsToPhasesLocked(now, f) {
 				rate /= p.phase.computingShare
 			} else if p.avoidsBurstsLocked(now, f) {
@@ -251,7 +246,7 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 		} else if p.isPreemptedLocked(now) {
 			windowBytes = fullWindowBytes
 		} else if p.isLateLocked(now, f, rate) {
-			windowBytes = min(f.path.getLateWindowBytes(), fullWindowBytes/max(p.probedPathCount, 1))
+			windowBytes = min(f.path.lateWindow.getBytes(), fullWindowBytes/max(p.probedPathCount, 1))
 			f.path.lateWindow.addSample(now, f.path.totalBytes-int64(busyBytes[f.path]), busyBytes[f.path] >= windowBytes)
 		}
 		if busyBytes[f.path] < windowBytes {
@@ -261,11 +256,6 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 		}
 	}
 	return selected
-}
-
-// ignoresDelayLocked reports whether only the window limits f. The delay of a noisy path says little about the rate, and each byte costs the ranks the same at any rate.
-func (p *Pacer) ignoresDelayLocked(now time.Time, f *Frame) bool {
-	return f.transfer.GetClass() == Save && f.path.filter.isNoisy() && !p.keepsToPhasesLocked(now, f)
 }
 
 // isLateLocked reports whether a floor governs f, at the selected rate.

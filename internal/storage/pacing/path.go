@@ -2,10 +2,8 @@ package pacing
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math"
-	"os"
 	"slices"
 	"time"
 )
@@ -51,7 +49,6 @@ type path struct {
 	// totalBytes counts all grants.
 	totalBytes    int64
 	lateWindow    lateWindow
-	logTime       time.Time
 	grantTime     time.Time
 	isProbed      bool
 	preemptionEnd time.Time
@@ -88,14 +85,6 @@ func (p *path) computeWindowBytes(rate float64, keepsToPhases bool) int {
 		slack = noisyTargetDelay
 	}
 	return min(max(int(rate*(p.filter.base.get()+slack).Seconds()), minWindowBytes), fullWindowBytes)
-}
-
-// getLateWindowBytes is the window of a transfer that ignores delay. Rates on a noisy path vary too much to justify less than noisyTargetDelay.
-func (p *path) getLateWindowBytes() int {
-	if p.filter.isNoisy() {
-		return max(p.lateWindow.getBytes(), p.computeWindowBytes(p.lateWindow.settledRate, false))
-	}
-	return p.lateWindow.getBytes()
 }
 
 // countBusyBytes returns the bytes that are granted or unacknowledged.
@@ -155,12 +144,6 @@ func (p *Pacer) applyProbe(target *path, now time.Time, during activity, result 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	target.filter.addRoundTrip(now, result.roundTrip)
-	if now.Sub(target.logTime) > 2*time.Second {
-		target.logTime = now
-		fmt.Fprintf(os.Stderr, `{"time":%q,"msg":"pacing","to":%q,"noisy":%t,"base_us":%d,"jitter_us":%d,"median_us":%d,"rate_mib":[%.0f,%.0f],"selected_mib":%.0f,"late_window_kib":%d,"total_mib":%d,"computing":%.2f,"burst_free":%.2f,"waiting":%d}`+"\n",
-			now.UTC().Format(time.RFC3339Nano), target.address, target.filter.isNoisy(), target.filter.base.get().Microseconds(), target.filter.getJitter().Microseconds(), computeMedian(target.filter.history).Microseconds(),
-			p.controllers[0].rate/mebibyte, p.controllers[1].rate/mebibyte, p.selectRateLocked(now)/mebibyte, target.getLateWindowBytes()>>10, target.totalBytes>>20, p.phase.computingShare, p.phase.burstFreeShare, len(p.waiting))
-	}
 	if result.isPreempted {
 		target.preemptionEnd = now.Add(preemptionTime + result.roundTrip)
 	}
