@@ -216,7 +216,7 @@ The limit of a phase is its bytes at the median link's rate; the slowest link ne
 
 | Target | Measurement | Obstacle, and the next step |
 |---|---|---|
-| 90% of the hosts within 2 times their bytes' time | Half at 1.8 to 2.8 times the median link's limit, 90% at 3.5 to 5.0 | The slowest machines send near their own limit. The others get 50 to 75 MiB/s whatever their link, probably from the pacing of noisy paths. That is unconfirmed |
+| 90% of the hosts within 2 times their bytes' time | Half at 1.8 to 2.8 times the median link's limit, 90% at 3.5 to 5.0 | The slowest machines send near their own limit. The others get 50 to 75 MiB/s whatever their link, for [an unknown reason](#a-question-for-ten-machines) |
 | The last within 1.5 times the 90%, or 1.3 times its own limit | 1.6 to 2.1 times the 90%. The slow writers were at about 1.2 times the slowest link's limit | A slow writer can only be left. A tenth of the hosts were slow, and seven were spare. Late redirections still lose |
 | A pause of 1 s | 4.8 s, 1.1 s, and about 2 s during a move | The first had [a cause that is fixed](sweep-windows.md), with unit tests only. The second is the stolen CPUs of one host. The third lacks prestaging |
 | Filled memory is committed within twice its link time | 502 s after the first step; the slowest link needs 346 | 63 s were a cut that began before the ranks were full, which is fixed. The presave and the save each wait for their own slowest host, so a presave that only waits for the local disk would commit sooner, with an older cut |
@@ -227,3 +227,12 @@ The limit of a phase is its bytes at the median link's rate; the slowest link ne
 ## A question for ten machines
 
 Does the pacing of noisy paths bound the typical host's save? A build that limits such a path only by its window alternates with the normal one. One machine has no such paths.
+
+**It does not, with eight ranks.** These are seconds of the first full checkpoint's presave, whose limit was 29 s, in three alternating runs each. The variant is 5f763afd, and 00f92b4e removes it.
+
+| Build | Half of the hosts | All | Mean step of the run, ms |
+|---|---|---|---|
+| ddf62223 | 31, 42, 36 | 46, 51, 56 | 203, 151, 151 |
+| Only a window | 39, 35, 36 | 65, 73, 63 | 122, 162, 154 |
+
+The typical host reaches 70 to 90% of its link here with either build, so this cluster does not show the half rate of the full one, and cannot exclude pacing as its cause there. The rate of 129 MiB/s was measured for 3 s, and the network may not sustain it for 256 hosts.

@@ -47,7 +47,7 @@ None of these has a script.
 | Stragglers | A rank that is slowed from its start and also waits is found only if its host has a quiet core. Steps of 0.6 s are named after 3 to 4 s. A job that never runs undisturbed reports too high a goodput: 0.53 for 0.45 at full size. Of real models, only LAMMPS has run, for 21 minutes without noise |
 | Disks | A job restarts if its files grow by over 512 MiB while a save has the reserve. A job without room waits without limit, and no user's storage is limited. The account omits future files and uploads: [disk account](disk-account.md) |
 | Timers | A message that a stopping job sends commits its output: [two designs, neither built](one-clock-of-running-time.md). A silent link counts as running time until the failure timeout. A starved agent does not hold a program that blocks all signals. A pipe from `gang run --once` can lose or repeat interleaved lines. A task that starts during a signal's delivery misses it |
-| Speed | Removing 50,000 files took 54 s of an agent's CPU, against 20 s with 2566f39d, and creating 100,000 took 179 s against 152 s. Canceling 2,000 jobs took 138 s against 98 s. Each is one run on a loaded machine. No fix has been timed on an idle one |
+| Speed | Steps of a memory-bound model after a cut were up to 19% slower, which is [still unexplained](steps-around-saves.md), and not measured again on an idle machine. A save takes 3.5 to 4.5 CPU s for each GiB, against a target of 2.7. A `mkdir` in a published directory takes 2 ms instead of 0.5. `scancel` keeps its order only between jobs 128 apart |
 | `scaled-night` | On overloaded CPUs, one more run restarted without a fault. After the failure of a rack, three replica disks were full in one save. No cause is known. On stores with 600 MB free, a job directory was not repaired within 15 s, with no reason shown |
 | Tests | [Some became looser](changed-tests.md), of which only that of replacement hosts is restored. The campaign's time windows, most fixed sleeps and the simulation's broken builds still depend on chance. `memory/collapse-discards-precopy` failed once in about 55 runs on a loaded machine: a move and a cut stalled together for 47 s, for an unknown reason. A disk stall of minutes failed about 50 tests of one run. The campaign's observers can stall under load, which gave seed 4102 three violations |
 

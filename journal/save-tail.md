@@ -63,6 +63,6 @@ Only the coordinator's tests have reached that point; no run of real processes l
 | No hold without a fault | Missed if one link cannot carry an image and its changes within an interval. A move cannot help, since it needs the same bytes |
 
 At full size, a host's rate hardly depends on its link: those with 150 MiB/s sent 69, and those with 318 sent 77. Many stay near the controller's initial 32 MiB/s for 15 s. So the pacing of noisy paths is the suspect.
-A variant in which only the window limits such a save was written, **but never ran on separate machines** and is not in the history. It failed the test of a slow link's queue. It would not shorten a commit, which waits for hosts with stolen CPUs at their own links' limits.
+A variant in which only the window limits such a save [gained nothing on ten machines](full-size-job.md#a-question-for-ten-machines). It failed the test of a slow link's queue. It would not shorten a commit, which waits for hosts with stolen CPUs at their own links' limits.
 
 The stream still paces the local write, so a slow writer's staging memory stays occupied until its copy is sent or redirected. Writing first and sending from the disk would add a read and a hash on the hosts that lack CPU time most. It was not built.
