@@ -21,12 +21,12 @@ The source had 22% of its CPUs' time, and left a fifth of that idle. Its agent s
 
 ## The source's rate
 
-Seven variants took turns in two series of 14 moves without a second copy, all with the new records. The machine's CPUs often waited for the hypervisor's. Four early moves were aborted or split, and are left out.
+Seven variants took turns in two series of 14 moves without a second copy, all with records of our own in place of those of TLS. The machine's CPUs often waited for the hypervisor's. Four early moves were aborted or split, and are left out.
 
 | Variant | Transfer of 4.84 GB, s | State |
 |---|---|---|
 | AES-GCM of the standard library | 5.5, 6.9, 6.4 | |
-| Vector AES-GCM, which all further rows have too | 6.3, 6.0, 6.7 | Kept |
+| Vector AES-GCM, which all further rows have too | 6.3, 6.0, 6.7 | Removed with those records |
 | Urgent frames bypass the pacer | 5.8, 5.7, 5.8 | |
 | Three Go processors for each CPU | 6.2, 6.1, 6.6 | |
 | **Both** | **5.1, 5.4, 5.4, 5.1** | Kept. The bypass needs a path of 400 MiB/s, so slow links keep their bounded queue |
@@ -42,7 +42,8 @@ Their gain is shown only in CPU time. Their share of the final 5.2 s was not mea
 | Records that are sealed and opened in place | 0.98, 1.04, 1.05 |
 | The same with vector AES-GCM | 0.94, 0.92, 0.90 |
 
-On the EPYC, AES-GCM fell from 26% of the source agent's time to 13%. The price is a record format and a cipher implementation of our own. The handshake is still that of TLS, and a test compares the cipher with the standard library's.
+On the EPYC, AES-GCM fell from 26% of the source agent's time to 13%. **Both lost all the same:** they need a record protocol and a cipher implementation of our own, and the project leaves encryption to maintained libraries.
+2802aae5 has them, with keys from the TLS exporter and a test against the standard cipher, and 7d08bb49 removes them. The blackouts of the kept changes without them are [below](#results).
 A first version with AVX-512 sealed 12.2 GB/s on the Xeon, against 7.4 for AVX2 and 5.3 for the library, but the EPYC lacks those instructions.
 
 ## Whether a long move starts
