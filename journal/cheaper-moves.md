@@ -67,6 +67,27 @@ and took 44.7 s for a `T` of 42 to 44 s. Its blackout of 17.7 s was predicted as
 **95% of such moves cannot finish within their episode and pay.** Of log-normal episodes with a median of 90 s and a sigma of 0.7, 78% outlast a move of 53 s, and no later start improves that. Only a move that continues after its episode reaches more,
 and it pays only if the noise returns. So it continues on a host whose noise has recurred, and is otherwise aborted, which is free.
 
+## Results
+
+`dense` with 2,550 steps and the new seeds 201, 202 and 203, on 32 EPYC CPUs. 2566f39d and the code of this page, without its own records and with all other changes up to 7d08bb49, took turns. Plain MPI met the same plans compressed into 20 s.
+
+| Heavy noise | 2566f39d | Now | Plain MPI |
+|---|---|---|---|
+| Disturbed ratio | 0.864, 0.885, 0.942 | 0.932, 0.877, 0.914 | 0.449, 0.485, 0.499 |
+| Quiet step, ms | 58.8, 61.6, 57.7 | 61.4, 54.8, 56.7 | 56.8, 63.0, 60.0 |
+| All steps, s | 173.5, 177.5, 156.2 | 168.0, 159.3, 158.2 | |
+| Blackouts of the same five moves, s | 7.4, 6.1, 2.6, 2.6, 2.4 | 5.8, 2.4, 2.1, 1.9, 2.2 | |
+| Lost from their starts on, s | 8.2, 7.1, 4.7, 4.2, 4.8 | 7.2, 5.2, 4.1, 3.7, 4.4 | |
+| Analytics | 0.19, 0.28, 0.28 | 0.19, 0.34, 0.24 | 0.23, 0.36, 0.39 |
+
+Under light noise the ratios are 0.916, 0.971 and 0.992, against 0.780, 0.854 and 0.880 for plain MPI. 2566f39d did not run there.
+
+**0.95 is missed, and the ratio's gain is within its spread:** two of three seeds are lower than before. The ratio follows the run's own quiet step, which drifts by 10%. Every move is cheaper, and all five blackouts are within 1.5 times the link's limit.
+ The CPUs waited 198 s for the hypervisor's in the old run of seed 202, and 127 s in the new one of 203.
+
+What stands in the way: 0.95 allows 7.5 s, and two moves at the link's limit cost 7.2 s. Besides, a `sort` on all CPUs of a host cost 3 to 6 s in two runs, beside the first save, which lasts 45 to 54 s.
+It caused no move there; a loss of about 20% is near the least that pays within the expected 15 s. One such move started late in a light run, and was aborted when the noise ended. No run of 15 minutes was made.
+
 ## Not built
 
 | Option | Estimated gain | Objection |
