@@ -17,6 +17,7 @@ The README's known issues give the trigger, effect and test of each expected fai
 | A reset of a stream between ranks restarts the job | Linux discards its unsent bytes: [resumable connections](resumable-connections.md) |
 | A host that falls silent between a move's commit and `Place` restarts the job | [The source outlives its assignment by 5 s](suspicion-and-eviction.md#still-a-rollback). `TestOutageInEachStepOfAnOperation` asserts the restart |
 | `reports/tested-makedirs-fails-array`, `reports/removed-directory-keeps-its-claim` | Regressions of [claims](claims.md), kept because each of several jobs used to win one `mkdir` silently. Both fail loudly |
+| `reports/renamed-hard-link-is-separated` | The model test's operation `hard-link` shows it too: [handover](handover.md) |
 | `reports/directory-flock-excludes-no-job` | Linux keeps a lock on a directory from FUSE |
 | `reports/dashboard-holds-sqlite-database` | [The failure now names the database](bug-dashboard-holds-sqlite-database.md) |
 | `workflows/library-thread-count-is-dropped` | A regression of [the fix for inherited thread counts](bug-nested-job-inherits-thread-count.md), kept because the inherited default is the usual case |
