@@ -262,3 +262,5 @@ An independent review (model-labelled) compared each changed or deleted test at 
 | `TestPlanesHoldOneByteOfEachWord`, `TestExchangeMovesAllProcessesAndIsUndone`, `TestPinReleasesThePresavedPagesThatItReplaces` | More lengths and both implementations, one more step, one more assertion | Stricter |
 
 The remaining changes add tests, or follow a new name, field or signature in the tests of `zone`, `vm`, `memory`, `jobfs`, `pacing`, `leader` and `state`, the simulation and the reproducers' library.
+
+After that review, `TestQuietStepsLieOutsideSavesAndNoise` lost the first step from its exact list, because the benchmark no longer counts that step as quiet. Nobody else has reviewed this change.

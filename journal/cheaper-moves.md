@@ -86,7 +86,10 @@ Under light noise the ratios are 0.916, 0.971 and 0.992, against 0.780, 0.854 an
  The CPUs waited 198 s for the hypervisor's in the old run of seed 202, and 127 s in the new one of 203.
 
 What stands in the way: 0.95 allows 7.5 s, and two moves at the link's limit cost 7.2 s. Besides, a `sort` on all CPUs of a host cost 3 to 6 s in two runs, beside the first save, which lasts 45 to 54 s.
-It caused no move there; a loss of about 20% is near the least that pays within the expected 15 s. One such move started late in a light run, and was aborted when the noise ended. No run of 15 minutes was made.
+It caused no move there; a loss of about 20% is near the least that pays within the expected 15 s. One such move started late in a light run, and was aborted when the noise ended.
+
+One longer run at 92f58727 had 12,500 steps in 725 s, with the new seed 301 and its stores on tmpfs; 15 minutes exceed the time limit of that machine. **Its disturbed ratio under heavy noise was 0.952**, and 0.929 was reported.
+It moved 24 ranks, and lost 10.5 s in blackouts, 8.7 in pre-copies, 7.9 in saves and 4.5 to undetected batch jobs. Analytics got 0.29. Neither plain MPI nor 2566f39d ran under that plan.
 
 ## Not built
 

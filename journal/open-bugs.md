@@ -50,7 +50,7 @@ None of these has a script.
 | Timers | A message that a stopping job sends commits its output: [two designs, neither built](one-clock-of-running-time.md). A silent link counts as running time until the failure timeout. A starved agent does not hold a program that blocks all signals. A pipe from `gang run --once` can lose or repeat interleaved lines. A task that starts during a signal's delivery misses it |
 | Speed | Steps of a memory-bound model after a cut were up to 19% slower, which is [still unexplained](steps-around-saves.md), and not measured again on an idle machine. A save takes 3.5 to 4.5 CPU s for each GiB, against a target of 2.7. A `mkdir` in a published directory takes 2 ms instead of 0.5. `scancel` keeps its order only between jobs 128 apart |
 | `scaled-night` | On overloaded CPUs, one more run restarted without a fault. After the failure of a rack, three replica disks were full in one save. No cause is known. On stores with 600 MB free, a job directory was not repaired within 15 s, with no reason shown |
-| Tests | [Some became looser](changed-tests.md), of which only that of replacement hosts is restored. The campaign's time windows, most fixed sleeps and the simulation's broken builds still depend on chance. `memory/collapse-discards-precopy` failed once in about 55 runs on a loaded machine: a move and a cut stalled together for 47 s, for an unknown reason. A disk stall of minutes failed about 50 tests of one run. The campaign's observers can stall under load, which gave seed 4102 three violations |
+| Tests | [Some became looser](changed-tests.md), of which only that of replacement hosts is restored. The campaign's time windows, most fixed sleeps and the simulation's broken builds still depend on chance. `memory/collapse-discards-precopy` failed once in about 55 runs on a loaded machine: a move and a cut stalled together for 47 s, for an unknown reason. A disk stall of minutes failed about 50 tests of one run. Of the 30 scripts for an idle machine, `zones/several-batch-jobs-get-no-remedy` failed in its set-up, with another placement, while a build loaded its CPUs. `noise/rank-follows-its-batch-neighbor` once took over 90 s. The campaign's observers can stall under load, which gave seed 4102 three violations |
 
 ## Without a test
 

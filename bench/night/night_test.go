@@ -36,7 +36,8 @@ func TestQuietStepsLieOutsideSavesAndNoise(t *testing.T) {
 		{Load: harness.Load{Start: getTime(9), End: getTime(11)}, HadRanks: true},
 		{Load: harness.Load{Start: getTime(0), End: getTime(20)}},
 	}}
-	if actual, expected := run.listQuietSeconds(job), []float64{1, 1, 1, 1.5, 1}; !slices.Equal(actual, expected) {
+	// The first step is never quiet.
+	if actual, expected := run.listQuietSeconds(job), []float64{1, 1, 1.5, 1}; !slices.Equal(actual, expected) {
 		t.Errorf("quiet steps %v, expected %v", actual, expected)
 	}
 	save := listOperations(job.events, saveEvents)[0]
