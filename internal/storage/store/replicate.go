@@ -206,6 +206,7 @@ func (d *demandSource) readBlocks(ctx context.Context, blocks []block, data []by
 	id, result := d.addDemand()
 	totalBytes := max(d.missingBytes, d.demandedBytes.Add(uint64(len(blocks))*pageSize))
 	if err := d.control.send(&storepb.Response{Demand: &storepb.Demand{Id: id, Blocks: encodeBlocks(blocks), TotalBytes: totalBytes}}, nil); err != nil {
+		d.cancel() // The sender has left, which the receiver may not have seen yet.
 		return fmt.Errorf("demand blocks: %w: %w", ErrUnavailable, err)
 	}
 	select {
