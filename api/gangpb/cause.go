@@ -55,6 +55,7 @@ const (
 	CauseRefused          = CauseKind_CAUSE_KIND_REFUSED
 	CauseRestartLimit     = CauseKind_CAUSE_KIND_RESTART_LIMIT
 	CauseRootReplaced     = CauseKind_CAUSE_KIND_ROOT_REPLACED
+	CauseUnsavableState   = CauseKind_CAUSE_KIND_UNSAVABLE_STATE
 	CauseSignalMissed     = CauseKind_CAUSE_KIND_SIGNAL_MISSED
 	CauseUploadTimeout    = CauseKind_CAUSE_KIND_UPLOAD_TIMEOUT
 )

@@ -57,6 +57,8 @@ const (
 	CauseKind_CAUSE_KIND_UPLOAD_TIMEOUT CauseKind = 16
 	// A replay ended before a signal that had been confirmed was delivered again.
 	CauseKind_CAUSE_KIND_SIGNAL_MISSED CauseKind = 17
+	// A rank had state that cannot be saved until the job was held. The replay takes its checkpoints earlier.
+	CauseKind_CAUSE_KIND_UNSAVABLE_STATE CauseKind = 49
 	// The host renamed, replaced or removed a root, which detached the job's version.
 	CauseKind_CAUSE_KIND_ROOT_REPLACED CauseKind = 280
 	// A rank was killed for exceeding its memory limit.
@@ -88,6 +90,7 @@ var (
 		15:  "CAUSE_KIND_RESTART_LIMIT",
 		16:  "CAUSE_KIND_UPLOAD_TIMEOUT",
 		17:  "CAUSE_KIND_SIGNAL_MISSED",
+		49:  "CAUSE_KIND_UNSAVABLE_STATE",
 		280: "CAUSE_KIND_ROOT_REPLACED",
 		30:  "CAUSE_KIND_MEMORY_LIMIT",
 		295: "CAUSE_KIND_STALLED",
@@ -112,6 +115,7 @@ var (
 		"CAUSE_KIND_RESTART_LIMIT":     15,
 		"CAUSE_KIND_UPLOAD_TIMEOUT":    16,
 		"CAUSE_KIND_SIGNAL_MISSED":     17,
+		"CAUSE_KIND_UNSAVABLE_STATE":   49,
 		"CAUSE_KIND_ROOT_REPLACED":     280,
 		"CAUSE_KIND_MEMORY_LIMIT":      30,
 		"CAUSE_KIND_STALLED":           295,
@@ -258,7 +262,7 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\rcheckpoint_id\x18\x04 \x01(\x04R\fcheckpointId\x12%\n" +
 	"\x0eearlier_images\x18\x05 \x03(\tR\rearlierImages\x12A\n" +
 	"\x0fsignal_run_time\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\rsignalRunTime\x12\"\n" +
-	"\fmissing_path\x18\xda\x05 \x01(\tR\vmissingPath*\xfa\x04\n" +
+	"\fmissing_path\x18\xda\x05 \x01(\tR\vmissingPath*\x9a\x05\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_KIND_HOST_FAILED\x10\x01\x12\x1f\n" +
@@ -278,7 +282,8 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\x12CAUSE_KIND_REFUSED\x10\x0e\x12\x1c\n" +
 	"\x18CAUSE_KIND_RESTART_LIMIT\x10\x0f\x12\x1d\n" +
 	"\x19CAUSE_KIND_UPLOAD_TIMEOUT\x10\x10\x12\x1c\n" +
-	"\x18CAUSE_KIND_SIGNAL_MISSED\x10\x11\x12\x1d\n" +
+	"\x18CAUSE_KIND_SIGNAL_MISSED\x10\x11\x12\x1e\n" +
+	"\x1aCAUSE_KIND_UNSAVABLE_STATE\x101\x12\x1d\n" +
 	"\x18CAUSE_KIND_ROOT_REPLACED\x10\x98\x02\x12\x1b\n" +
 	"\x17CAUSE_KIND_MEMORY_LIMIT\x10\x1e\x12\x17\n" +
 	"\x12CAUSE_KIND_STALLED\x10\xa7\x02\x12 \n" +
