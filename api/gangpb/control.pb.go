@@ -1406,7 +1406,9 @@ type CheckpointPlan struct {
 	// Indexed like PlanCheckpointRequest.replacements. An entry is empty if no permitted host has the disk space.
 	Replacements []string `protobuf:"bytes,30,rep,name=replacements" json:"replacements,omitempty"`
 	// The hosts of addresses that some job has recently found to be the slow end of a transfer.
-	SlowHosts     []string `protobuf:"bytes,31,rep,name=slow_hosts,json=slowHosts" json:"slow_hosts,omitempty"`
+	SlowHosts []string `protobuf:"bytes,31,rep,name=slow_hosts,json=slowHosts" json:"slow_hosts,omitempty"`
+	// By the name of a writer whose disk is faulty: the host that holds the first copies of its images instead.
+	Substitutes   map[string]string `protobuf:"bytes,32,rep,name=substitutes" json:"substitutes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1481,13 @@ func (x *CheckpointPlan) GetReplacements() []string {
 func (x *CheckpointPlan) GetSlowHosts() []string {
 	if x != nil {
 		return x.SlowHosts
+	}
+	return nil
+}
+
+func (x *CheckpointPlan) GetSubstitutes() map[string]string {
+	if x != nil {
+		return x.Substitutes
 	}
 	return nil
 }
@@ -2758,7 +2767,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\vis_optional\x18\x05 \x01(\bR\n" +
 	"isOptional\x12\x1f\n" +
 	"\vformer_host\x18\x06 \x01(\tR\n" +
-	"formerHost\"\xf0\x02\n" +
+	"formerHost\"\xfc\x03\n" +
 	"\x0eCheckpointPlan\x12/\n" +
 	"\x05delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12#\n" +
 	"\rrank_replicas\x18\x02 \x03(\tR\frankReplicas\x12+\n" +
@@ -2766,10 +2775,14 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\taddresses\x18\x04 \x03(\v2&.gang.v1.CheckpointPlan.AddressesEntryR\taddresses\x12\"\n" +
 	"\freplacements\x18\x1e \x03(\tR\freplacements\x12\x1d\n" +
 	"\n" +
-	"slow_hosts\x18\x1f \x03(\tR\tslowHosts\x1aR\n" +
+	"slow_hosts\x18\x1f \x03(\tR\tslowHosts\x12J\n" +
+	"\vsubstitutes\x18  \x03(\v2(.gang.v1.CheckpointPlan.SubstitutesEntryR\vsubstitutes\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"\xe0\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\x1a>\n" +
+	"\x10SubstitutesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\x01\n" +
 	"\x17CommitCheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x123\n" +
 	"\n" +
@@ -2918,7 +2931,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -2961,164 +2974,166 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	nil,                              // 38: gang.v1.DiskRevisions.ByManagerEntry
 	nil,                              // 39: gang.v1.HostDirective.CoordinatorAddressesEntry
 	nil,                              // 40: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 41: gang.v1.ReserveMigrationResponse.AddressesEntry
-	nil,                              // 42: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 43: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 44: gang.v1.HostLoad
-	(*HostHealth)(nil),               // 45: gang.v1.HostHealth
-	(*ManagerSet)(nil),               // 46: gang.v1.ManagerSet
-	(*Job)(nil),                      // 47: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 48: google.protobuf.Duration
-	(*Revocation)(nil),               // 49: gang.v1.Revocation
-	(*HealthDirective)(nil),          // 50: gang.v1.HealthDirective
-	(*Generation)(nil),               // 51: gang.v1.Generation
-	(*Checkpoint)(nil),               // 52: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 53: gang.v1.JobResult
-	(*Migration)(nil),                // 54: gang.v1.Migration
-	(*Cause)(nil),                    // 55: gang.v1.Cause
-	(*JobCall)(nil),                  // 56: gang.v1.JobCall
-	(*HostAddress)(nil),              // 57: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 58: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 59: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 60: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 61: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 62: google.protobuf.Empty
-	(*MeasureLinkRequest)(nil),       // 63: gang.v1.MeasureLinkRequest
-	(*JobCallResult)(nil),            // 64: gang.v1.JobCallResult
-	(*LinkMeasurement)(nil),          // 65: gang.v1.LinkMeasurement
-	(*Holder)(nil),                   // 66: gang.v1.Holder
+	nil,                              // 41: gang.v1.CheckpointPlan.SubstitutesEntry
+	nil,                              // 42: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 43: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 44: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 45: gang.v1.HostLoad
+	(*HostHealth)(nil),               // 46: gang.v1.HostHealth
+	(*ManagerSet)(nil),               // 47: gang.v1.ManagerSet
+	(*Job)(nil),                      // 48: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 49: google.protobuf.Duration
+	(*Revocation)(nil),               // 50: gang.v1.Revocation
+	(*HealthDirective)(nil),          // 51: gang.v1.HealthDirective
+	(*Generation)(nil),               // 52: gang.v1.Generation
+	(*Checkpoint)(nil),               // 53: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 54: gang.v1.JobResult
+	(*Migration)(nil),                // 55: gang.v1.Migration
+	(*Cause)(nil),                    // 56: gang.v1.Cause
+	(*JobCall)(nil),                  // 57: gang.v1.JobCall
+	(*HostAddress)(nil),              // 58: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 59: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 60: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 61: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 62: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 63: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 64: gang.v1.MeasureLinkRequest
+	(*JobCallResult)(nil),            // 65: gang.v1.JobCallResult
+	(*LinkMeasurement)(nil),          // 66: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 67: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	43,  // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	44,  // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	44,  // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	45,  // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	6,   // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
 	34,  // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,   // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
 	35,  // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
 	36,  // 6: gang.v1.HostReport.failed_record_versions:type_name -> gang.v1.HostReport.FailedRecordVersionsEntry
-	45,  // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
+	46,  // 7: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
 	37,  // 8: gang.v1.HostReport.stored_bytes:type_name -> gang.v1.HostReport.StoredBytesEntry
 	38,  // 9: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	46,  // 10: gang.v1.DiskRevisions.manager_set:type_name -> gang.v1.ManagerSet
-	47,  // 11: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	47,  // 10: gang.v1.DiskRevisions.manager_set:type_name -> gang.v1.ManagerSet
+	48,  // 11: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
 	4,   // 12: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
-	47,  // 13: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	48,  // 13: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
 	1,   // 14: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
 	8,   // 15: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,   // 16: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	48,  // 17: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	49,  // 17: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
 	1,   // 18: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	49,  // 19: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	48,  // 20: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	50,  // 19: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	49,  // 20: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
 	10,  // 21: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	50,  // 22: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
+	51,  // 22: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
 	39,  // 23: gang.v1.HostDirective.coordinator_addresses:type_name -> gang.v1.HostDirective.CoordinatorAddressesEntry
-	51,  // 24: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	52,  // 24: gang.v1.Retention.floor:type_name -> gang.v1.Generation
 	9,   // 25: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	51,  // 26: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	51,  // 27: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	51,  // 28: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	52,  // 26: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	52,  // 27: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	52,  // 28: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
 	1,   // 29: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
 	12,  // 30: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	48,  // 31: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	48,  // 32: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	48,  // 33: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	49,  // 31: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	49,  // 32: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	49,  // 33: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
 	13,  // 34: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	48,  // 35: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	48,  // 36: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	48,  // 37: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	49,  // 35: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	49,  // 36: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	49,  // 37: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
 	1,   // 38: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	48,  // 39: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	48,  // 40: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	49,  // 39: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	49,  // 40: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
 	15,  // 41: gang.v1.PlanCheckpointRequest.replacements:type_name -> gang.v1.ReplicaReplacement
-	48,  // 42: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	49,  // 42: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
 	40,  // 43: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,   // 44: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	52,  // 45: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,   // 46: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	53,  // 47: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,   // 48: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	54,  // 49: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	54,  // 50: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	41,  // 51: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
-	1,   // 52: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,   // 53: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	55,  // 54: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,   // 55: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
-	56,  // 56: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
-	1,   // 57: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	53,  // 58: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	51,  // 59: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	57,  // 60: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,   // 61: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,   // 62: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,   // 63: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	51,  // 64: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	58,  // 65: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	42,  // 66: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	51,  // 67: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	47,  // 68: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	47,  // 69: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	51,  // 70: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	16,  // 71: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	51,  // 72: gang.v1.SaveLogRequest.generation:type_name -> gang.v1.Generation
-	47,  // 73: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	47,  // 74: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	59,  // 75: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	57,  // 76: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	57,  // 77: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	57,  // 78: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,   // 79: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11,  // 80: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14,  // 81: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	17,  // 82: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	18,  // 83: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	20,  // 84: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	21,  // 85: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	23,  // 86: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	24,  // 87: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	60,  // 88: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,   // 89: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	22,  // 90: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
-	61,  // 91: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	62,  // 92: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	26,  // 93: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	63,  // 94: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
-	27,  // 95: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	28,  // 96: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	29,  // 97: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	30,  // 98: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	32,  // 99: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	31,  // 100: gang.v1.Agent.SaveLog:input_type -> gang.v1.SaveLogRequest
-	1,   // 101: gang.v1.Agent.GetRetention:input_type -> gang.v1.JobIncarnation
-	7,   // 102: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	62,  // 103: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	16,  // 104: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	62,  // 105: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	19,  // 106: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	62,  // 107: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	62,  // 108: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	62,  // 109: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	62,  // 110: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,   // 111: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	62,  // 112: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	64,  // 113: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
-	62,  // 114: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	25,  // 115: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	62,  // 116: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	65,  // 117: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
-	62,  // 118: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	62,  // 119: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	66,  // 120: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	52,  // 121: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	33,  // 122: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	58,  // 123: gang.v1.Agent.SaveLog:output_type -> gang.v1.SavedImage
-	8,   // 124: gang.v1.Agent.GetRetention:output_type -> gang.v1.Retention
-	102, // [102:125] is the sub-list for method output_type
-	79,  // [79:102] is the sub-list for method input_type
-	79,  // [79:79] is the sub-list for extension type_name
-	79,  // [79:79] is the sub-list for extension extendee
-	0,   // [0:79] is the sub-list for field type_name
+	41,  // 44: gang.v1.CheckpointPlan.substitutes:type_name -> gang.v1.CheckpointPlan.SubstitutesEntry
+	1,   // 45: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	53,  // 46: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,   // 47: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	54,  // 48: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,   // 49: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	55,  // 50: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	55,  // 51: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	42,  // 52: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,   // 53: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,   // 54: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	56,  // 55: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,   // 56: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
+	57,  // 57: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
+	1,   // 58: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	54,  // 59: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	52,  // 60: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	58,  // 61: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,   // 62: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,   // 63: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,   // 64: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	52,  // 65: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	59,  // 66: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	43,  // 67: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	52,  // 68: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	48,  // 69: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	48,  // 70: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	52,  // 71: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	16,  // 72: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	52,  // 73: gang.v1.SaveLogRequest.generation:type_name -> gang.v1.Generation
+	48,  // 74: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	48,  // 75: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	60,  // 76: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	58,  // 77: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	58,  // 78: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	58,  // 79: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,   // 80: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11,  // 81: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14,  // 82: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	17,  // 83: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	18,  // 84: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	20,  // 85: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	21,  // 86: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	23,  // 87: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	24,  // 88: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	61,  // 89: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,   // 90: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	22,  // 91: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
+	62,  // 92: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	63,  // 93: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	26,  // 94: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	64,  // 95: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	27,  // 96: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	28,  // 97: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	29,  // 98: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	30,  // 99: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	32,  // 100: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	31,  // 101: gang.v1.Agent.SaveLog:input_type -> gang.v1.SaveLogRequest
+	1,   // 102: gang.v1.Agent.GetRetention:input_type -> gang.v1.JobIncarnation
+	7,   // 103: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	63,  // 104: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	16,  // 105: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	63,  // 106: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	19,  // 107: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	63,  // 108: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	63,  // 109: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	63,  // 110: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	63,  // 111: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,   // 112: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	63,  // 113: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	65,  // 114: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
+	63,  // 115: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	25,  // 116: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	63,  // 117: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	66,  // 118: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	63,  // 119: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	63,  // 120: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	67,  // 121: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	53,  // 122: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	33,  // 123: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	59,  // 124: gang.v1.Agent.SaveLog:output_type -> gang.v1.SavedImage
+	8,   // 125: gang.v1.Agent.GetRetention:output_type -> gang.v1.Retention
+	103, // [103:126] is the sub-list for method output_type
+	80,  // [80:103] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -3140,7 +3155,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2429,6 +2429,8 @@ type Failure struct {
 	Reporter string `protobuf:"bytes,6,opt,name=reporter" json:"reporter,omitempty"`
 	// host has answered that its disk cannot store a second copy.
 	IsReplicaDiskFault bool `protobuf:"varint,20,opt,name=is_replica_disk_fault,json=isReplicaDiskFault" json:"is_replica_disk_fault,omitempty"`
+	// The step needed a disk that the leader has quarantined.
+	IsDiskAvoided bool `protobuf:"varint,21,opt,name=is_disk_avoided,json=isDiskAvoided" json:"is_disk_avoided,omitempty"`
 	// Set if more is known than host and reporter say. Its host is unset.
 	Cause         *gangpb.Cause `protobuf:"bytes,50,opt,name=cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2510,6 +2512,13 @@ func (x *Failure) GetReporter() string {
 func (x *Failure) GetIsReplicaDiskFault() bool {
 	if x != nil {
 		return x.IsReplicaDiskFault
+	}
+	return false
+}
+
+func (x *Failure) GetIsDiskAvoided() bool {
+	if x != nil {
+		return x.IsDiskAvoided
 	}
 	return false
 }
@@ -3368,7 +3377,7 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\v2\x1c.gang.worker.v1.VolumeCopiesR\tcommitted\"J\n" +
 	"\fVolumeCopies\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x9d\x02\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xc5\x02\n" +
 	"\aFailure\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.gang.worker.v1.FailureKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -3376,7 +3385,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12!\n" +
 	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\x12\x1a\n" +
 	"\breporter\x18\x06 \x01(\tR\breporter\x121\n" +
-	"\x15is_replica_disk_fault\x18\x14 \x01(\bR\x12isReplicaDiskFault\x12$\n" +
+	"\x15is_replica_disk_fault\x18\x14 \x01(\bR\x12isReplicaDiskFault\x12&\n" +
+	"\x0fis_disk_avoided\x18\x15 \x01(\bR\risDiskAvoided\x12$\n" +
 	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xa5\x05\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
