@@ -34,7 +34,9 @@ type ConfirmOutputRequest struct {
 	// The client has written to the job's output directory, which completes a stalled delivery.
 	IsInOutputDirectory bool `protobuf:"varint,4,opt,name=is_in_output_directory,json=isInOutputDirectory" json:"is_in_output_directory,omitempty"`
 	// Set if the client has published checkpoint_id of a job that has not ended.
-	Publication   *ClientPublication `protobuf:"bytes,280,opt,name=publication" json:"publication,omitempty"`
+	Publication *ClientPublication `protobuf:"bytes,280,opt,name=publication" json:"publication,omitempty"`
+	// With is_in_output_directory: the first conflict that the client has found, if any.
+	Conflict      string `protobuf:"bytes,1400,opt,name=conflict" json:"conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *ConfirmOutputRequest) GetPublication() *ClientPublication {
 		return x.Publication
 	}
 	return nil
+}
+
+func (x *ConfirmOutputRequest) GetConflict() string {
+	if x != nil {
+		return x.Conflict
+	}
+	return ""
 }
 
 // ClientPublication is the result of a publication for JobSpec.is_published_by_client.
@@ -1216,14 +1225,16 @@ var File_api_gangpb_cluster_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/limits.proto\x1a\x19api/gangpb/managers.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe0\x01\n" +
+	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/limits.proto\x1a\x19api/gangpb/managers.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfd\x01\n" +
 	"\x14ConfirmOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12#\n" +
 	"\rcheckpoint_id\x18\x02 \x01(\x04R\fcheckpointId\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x03 \x01(\bR\tisPartial\x123\n" +
 	"\x16is_in_output_directory\x18\x04 \x01(\bR\x13isInOutputDirectory\x12=\n" +
-	"\vpublication\x18\x98\x02 \x01(\v2\x1a.gang.v1.ClientPublicationR\vpublication\"\xe0\x02\n" +
+	"\vpublication\x18\x98\x02 \x01(\v2\x1a.gang.v1.ClientPublicationR\vpublication\x12\x1b\n" +
+	"\bconflict\x18\xf8\n" +
+	" \x01(\tR\bconflict\"\xe0\x02\n" +
 	"\x11ClientPublication\x12=\n" +
 	"\frequeue_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\x125\n" +
 	"\bcut_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\x12-\n" +

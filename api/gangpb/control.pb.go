@@ -2465,7 +2465,7 @@ type DeliverOutputRequest struct {
 	UnwrittenAncestors []*Job `protobuf:"bytes,2,rep,name=unwritten_ancestors,json=unwrittenAncestors" json:"unwritten_ancestors,omitempty"`
 	// Files have waited long enough for one that is being overwritten, which is published as it is.
 	PublishesOpenFiles bool `protobuf:"varint,3,opt,name=publishes_open_files,json=publishesOpenFiles" json:"publishes_open_files,omitempty"`
-	// The job has been removed. Nothing is written, and what its outputs kept for a resume is deleted.
+	// The job has been removed, or its final output is applied. Nothing is written, and the record and what its outputs kept for a resume are deleted.
 	DiscardsOriginals bool `protobuf:"varint,4,opt,name=discards_originals,json=discardsOriginals" json:"discards_originals,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2541,8 +2541,10 @@ type DeliverOutputResponse struct {
 	BlockingPath      string `protobuf:"bytes,6,opt,name=blocking_path,json=blockingPath" json:"blocking_path,omitempty"`
 	// Publication.unwritten_paths for this transfer.
 	UnwrittenPaths [][]byte `protobuf:"bytes,7,rep,name=unwritten_paths,json=unwrittenPaths" json:"unwritten_paths,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The final transfer has kept its record for a repetition. A request with discards_originals deletes that.
+	HasKeptRecord bool `protobuf:"varint,1400,opt,name=has_kept_record,json=hasKeptRecord" json:"has_kept_record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeliverOutputResponse) Reset() {
@@ -2622,6 +2624,13 @@ func (x *DeliverOutputResponse) GetUnwrittenPaths() [][]byte {
 		return x.UnwrittenPaths
 	}
 	return nil
+}
+
+func (x *DeliverOutputResponse) GetHasKeptRecord() bool {
+	if x != nil {
+		return x.HasKeptRecord
+	}
+	return false
 }
 
 var File_api_gangpb_control_proto protoreflect.FileDescriptor
@@ -2872,7 +2881,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12=\n" +
 	"\x13unwritten_ancestors\x18\x02 \x03(\v2\f.gang.v1.JobR\x12unwrittenAncestors\x120\n" +
 	"\x14publishes_open_files\x18\x03 \x01(\bR\x12publishesOpenFiles\x12-\n" +
-	"\x12discards_originals\x18\x04 \x01(\bR\x11discardsOriginals\"\x8d\x02\n" +
+	"\x12discards_originals\x18\x04 \x01(\bR\x11discardsOriginals\"\xb6\x02\n" +
 	"\x15DeliverOutputResponse\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1d\n" +
@@ -2883,7 +2892,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12-\n" +
 	"\x12published_sequence\x18\x05 \x01(\x04R\x11publishedSequence\x12#\n" +
 	"\rblocking_path\x18\x06 \x01(\tR\fblockingPath\x12'\n" +
-	"\x0funwritten_paths\x18\a \x03(\fR\x0eunwrittenPaths*\x85\x01\n" +
+	"\x0funwritten_paths\x18\a \x03(\fR\x0eunwrittenPaths\x12'\n" +
+	"\x0fhas_kept_record\x18\xf8\n" +
+	" \x01(\bR\rhasKeptRecord*\x85\x01\n" +
 	"\fContinuation\x12\x14\n" +
 	"\x10CONTINUATION_RUN\x10\x00\x12\x18\n" +
 	"\x14CONTINUATION_SUSPEND\x10\x01\x12\x18\n" +

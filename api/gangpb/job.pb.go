@@ -1280,7 +1280,9 @@ type OutputDelivery struct {
 	// The host that is writing. It is not stored.
 	Host string `protobuf:"bytes,5,opt,name=host" json:"host,omitempty"`
 	// It is pending, but hosts get no answer from the directory's file system. A client may write the output meanwhile.
-	IsStalled     bool `protobuf:"varint,6,opt,name=is_stalled,json=isStalled" json:"is_stalled,omitempty"`
+	IsStalled bool `protobuf:"varint,6,opt,name=is_stalled,json=isStalled" json:"is_stalled,omitempty"`
+	// Set while it is pending only because a host has yet to delete the transfer's record. warnings is then complete.
+	Applied       *AppliedOutput `protobuf:"bytes,1400,opt,name=applied" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1357,6 +1359,90 @@ func (x *OutputDelivery) GetIsStalled() bool {
 	return false
 }
 
+func (x *OutputDelivery) GetApplied() *AppliedOutput {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
+// AppliedOutput is the result of a transfer that is not repeated.
+type AppliedOutput struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
+	FileCount     uint64                 `protobuf:"varint,2,opt,name=file_count,json=fileCount" json:"file_count,omitempty"`
+	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
+	WarningCount  uint64                 `protobuf:"varint,4,opt,name=warning_count,json=warningCount" json:"warning_count,omitempty"`
+	IsPartial     bool                   `protobuf:"varint,5,opt,name=is_partial,json=isPartial" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedOutput) Reset() {
+	*x = AppliedOutput{}
+	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedOutput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedOutput) ProtoMessage() {}
+
+func (x *AppliedOutput) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedOutput.ProtoReflect.Descriptor instead.
+func (*AppliedOutput) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AppliedOutput) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *AppliedOutput) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *AppliedOutput) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *AppliedOutput) GetWarningCount() uint64 {
+	if x != nil {
+		return x.WarningCount
+	}
+	return 0
+}
+
+func (x *AppliedOutput) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 type Program struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RankCount uint32                 `protobuf:"varint,1,opt,name=rank_count,json=rankCount" json:"rank_count,omitempty"`
@@ -1375,7 +1461,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1473,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1486,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Program) GetRankCount() uint32 {
@@ -1450,7 +1536,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_gangpb_job_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1548,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1561,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Owner) GetName() string {
@@ -1536,6 +1622,8 @@ type Job struct {
 	HasUnfetchedOutput bool `protobuf:"varint,31,opt,name=has_unfetched_output,json=hasUnfetchedOutput" json:"has_unfetched_output,omitempty"`
 	// The output was fetched, but not to the output directory, which still lacks it.
 	IsFetchedElsewhere bool `protobuf:"varint,900,opt,name=is_fetched_elsewhere,json=isFetchedElsewhere" json:"is_fetched_elsewhere,omitempty"`
+	// ConfirmOutputRequest.conflict. Those that a host finds are in output_delivery.
+	ClientConflict string `protobuf:"bytes,1400,opt,name=client_conflict,json=clientConflict" json:"client_conflict,omitempty"`
 	// The newest output that a client has confirmed.
 	FetchedCheckpointId uint64 `protobuf:"varint,400,opt,name=fetched_checkpoint_id,json=fetchedCheckpointId" json:"fetched_checkpoint_id,omitempty"`
 	// When the job last returned to the queue after a suspension or its end.
@@ -1591,7 +1679,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_gangpb_job_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1691,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1704,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Job) GetId() string {
@@ -1764,6 +1852,13 @@ func (x *Job) GetIsFetchedElsewhere() bool {
 		return x.IsFetchedElsewhere
 	}
 	return false
+}
+
+func (x *Job) GetClientConflict() string {
+	if x != nil {
+		return x.ClientConflict
+	}
+	return ""
 }
 
 func (x *Job) GetFetchedCheckpointId() uint64 {
@@ -1947,7 +2042,7 @@ type RankPlacement struct {
 
 func (x *RankPlacement) Reset() {
 	*x = RankPlacement{}
-	mi := &file_api_gangpb_job_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2054,7 @@ func (x *RankPlacement) String() string {
 func (*RankPlacement) ProtoMessage() {}
 
 func (x *RankPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2067,7 @@ func (x *RankPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankPlacement.ProtoReflect.Descriptor instead.
 func (*RankPlacement) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{12}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RankPlacement) GetHost() string {
@@ -2010,7 +2105,7 @@ type HostAddress struct {
 
 func (x *HostAddress) Reset() {
 	*x = HostAddress{}
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2117,7 @@ func (x *HostAddress) String() string {
 func (*HostAddress) ProtoMessage() {}
 
 func (x *HostAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2130,7 @@ func (x *HostAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostAddress.ProtoReflect.Descriptor instead.
 func (*HostAddress) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostAddress) GetControl() string {
@@ -2074,7 +2169,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_api_gangpb_job_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2181,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2194,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Migration) GetOperation() uint64 {
@@ -2148,7 +2243,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2255,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2268,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobResult) GetState() JobState {
@@ -2229,7 +2324,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_api_gangpb_job_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2336,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2349,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Generation) GetIncarnation() uint64 {
@@ -2316,7 +2411,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_api_gangpb_job_proto_msgTypes[17]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2423,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[17]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2436,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{17}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -2488,7 +2583,7 @@ type SavedImage struct {
 
 func (x *SavedImage) Reset() {
 	*x = SavedImage{}
-	mi := &file_api_gangpb_job_proto_msgTypes[18]
+	mi := &file_api_gangpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2595,7 @@ func (x *SavedImage) String() string {
 func (*SavedImage) ProtoMessage() {}
 
 func (x *SavedImage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[18]
+	mi := &file_api_gangpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2608,7 @@ func (x *SavedImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedImage.ProtoReflect.Descriptor instead.
 func (*SavedImage) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{18}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SavedImage) GetReference() []byte {
@@ -2563,7 +2658,7 @@ type SharedInput struct {
 
 func (x *SharedInput) Reset() {
 	*x = SharedInput{}
-	mi := &file_api_gangpb_job_proto_msgTypes[19]
+	mi := &file_api_gangpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2670,7 @@ func (x *SharedInput) String() string {
 func (*SharedInput) ProtoMessage() {}
 
 func (x *SharedInput) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[19]
+	mi := &file_api_gangpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2683,7 @@ func (x *SharedInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedInput.ProtoReflect.Descriptor instead.
 func (*SharedInput) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{19}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SharedInput) GetJobId() string {
@@ -2616,7 +2711,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_api_gangpb_job_proto_msgTypes[20]
+	mi := &file_api_gangpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2723,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[20]
+	mi := &file_api_gangpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2736,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{20}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Holder) GetHost() string {
@@ -2690,7 +2785,7 @@ type JobProgress struct {
 
 func (x *JobProgress) Reset() {
 	*x = JobProgress{}
-	mi := &file_api_gangpb_job_proto_msgTypes[21]
+	mi := &file_api_gangpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2797,7 @@ func (x *JobProgress) String() string {
 func (*JobProgress) ProtoMessage() {}
 
 func (x *JobProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[21]
+	mi := &file_api_gangpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2810,7 @@ func (x *JobProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
 func (*JobProgress) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{21}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JobProgress) GetStepTime() *durationpb.Duration {
@@ -2837,7 +2932,7 @@ type TimeAccount struct {
 
 func (x *TimeAccount) Reset() {
 	*x = TimeAccount{}
-	mi := &file_api_gangpb_job_proto_msgTypes[22]
+	mi := &file_api_gangpb_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2944,7 @@ func (x *TimeAccount) String() string {
 func (*TimeAccount) ProtoMessage() {}
 
 func (x *TimeAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[22]
+	mi := &file_api_gangpb_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2957,7 @@ func (x *TimeAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeAccount.ProtoReflect.Descriptor instead.
 func (*TimeAccount) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{22}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TimeAccount) GetProductiveSeconds() float64 {
@@ -2979,7 +3074,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_gangpb_job_proto_msgTypes[23]
+	mi := &file_api_gangpb_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3086,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[23]
+	mi := &file_api_gangpb_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3099,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{23}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -3185,7 +3280,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x11DirectoryIdentity\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1b\n" +
-	"\treal_path\x18\x03 \x01(\tR\brealPath\"\xc8\x01\n" +
+	"\treal_path\x18\x03 \x01(\tR\brealPath\"\xfb\x01\n" +
 	"\x0eOutputDelivery\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.gang.v1.DeliveryStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
@@ -3193,7 +3288,18 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\x12\x12\n" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x06 \x01(\bR\tisStalled\"\xba\x01\n" +
+	"is_stalled\x18\x06 \x01(\bR\tisStalled\x121\n" +
+	"\aapplied\x18\xf8\n" +
+	" \x01(\v2\x16.gang.v1.AppliedOutputR\aapplied\"\xa5\x01\n" +
+	"\rAppliedOutput\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x02 \x01(\x04R\tfileCount\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12#\n" +
+	"\rwarning_count\x18\x04 \x01(\x04R\fwarningCount\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x05 \x01(\bR\tisPartial\"\xba\x01\n" +
 	"\aProgram\x12\x1d\n" +
 	"\n" +
 	"rank_count\x18\x01 \x01(\rR\trankCount\x12\x12\n" +
@@ -3204,7 +3310,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xe8\x11\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x92\x12\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -3231,7 +3337,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\taddresses\x18\x12 \x03(\v2\x1b.gang.v1.Job.AddressesEntryR\taddresses\x127\n" +
 	"\ftime_account\x18\x1e \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x120\n" +
 	"\x14has_unfetched_output\x18\x1f \x01(\bR\x12hasUnfetchedOutput\x121\n" +
-	"\x14is_fetched_elsewhere\x18\x84\a \x01(\bR\x12isFetchedElsewhere\x123\n" +
+	"\x14is_fetched_elsewhere\x18\x84\a \x01(\bR\x12isFetchedElsewhere\x12(\n" +
+	"\x0fclient_conflict\x18\xf8\n" +
+	" \x01(\tR\x0eclientConflict\x123\n" +
 	"\x15fetched_checkpoint_id\x18\x90\x03 \x01(\x04R\x13fetchedCheckpointId\x12>\n" +
 	"\frequeue_time\x18\x91\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\x12#\n" +
 	"\rhas_only_logs\x18\x8c\x01 \x01(\bR\vhasOnlyLogs\x12D\n" +
@@ -3410,7 +3518,7 @@ func file_api_gangpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_gangpb_job_proto_goTypes = []any{
 	(DependencyCondition)(0),      // 0: gang.v1.DependencyCondition
 	(DeliveryState)(0),            // 1: gang.v1.DeliveryState
@@ -3425,108 +3533,110 @@ var file_api_gangpb_job_proto_goTypes = []any{
 	(*Ensemble)(nil),              // 10: gang.v1.Ensemble
 	(*DirectoryIdentity)(nil),     // 11: gang.v1.DirectoryIdentity
 	(*OutputDelivery)(nil),        // 12: gang.v1.OutputDelivery
-	(*Program)(nil),               // 13: gang.v1.Program
-	(*Owner)(nil),                 // 14: gang.v1.Owner
-	(*Job)(nil),                   // 15: gang.v1.Job
-	(*RankPlacement)(nil),         // 16: gang.v1.RankPlacement
-	(*HostAddress)(nil),           // 17: gang.v1.HostAddress
-	(*Migration)(nil),             // 18: gang.v1.Migration
-	(*JobResult)(nil),             // 19: gang.v1.JobResult
-	(*Generation)(nil),            // 20: gang.v1.Generation
-	(*Checkpoint)(nil),            // 21: gang.v1.Checkpoint
-	(*SavedImage)(nil),            // 22: gang.v1.SavedImage
-	(*SharedInput)(nil),           // 23: gang.v1.SharedInput
-	(*Holder)(nil),                // 24: gang.v1.Holder
-	(*JobProgress)(nil),           // 25: gang.v1.JobProgress
-	(*TimeAccount)(nil),           // 26: gang.v1.TimeAccount
-	(*Event)(nil),                 // 27: gang.v1.Event
-	nil,                           // 28: gang.v1.Job.AddressesEntry
-	nil,                           // 29: gang.v1.Event.NumbersEntry
-	nil,                           // 30: gang.v1.Event.LabelsEntry
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
-	(*WarningSignal)(nil),         // 32: gang.v1.WarningSignal
-	(*SlurmJob)(nil),              // 33: gang.v1.SlurmJob
-	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
-	(*Cause)(nil),                 // 35: gang.v1.Cause
-	(*JobSignal)(nil),             // 36: gang.v1.JobSignal
-	(*StepHistory)(nil),           // 37: gang.v1.StepHistory
-	(*Outage)(nil),                // 38: gang.v1.Outage
+	(*AppliedOutput)(nil),         // 13: gang.v1.AppliedOutput
+	(*Program)(nil),               // 14: gang.v1.Program
+	(*Owner)(nil),                 // 15: gang.v1.Owner
+	(*Job)(nil),                   // 16: gang.v1.Job
+	(*RankPlacement)(nil),         // 17: gang.v1.RankPlacement
+	(*HostAddress)(nil),           // 18: gang.v1.HostAddress
+	(*Migration)(nil),             // 19: gang.v1.Migration
+	(*JobResult)(nil),             // 20: gang.v1.JobResult
+	(*Generation)(nil),            // 21: gang.v1.Generation
+	(*Checkpoint)(nil),            // 22: gang.v1.Checkpoint
+	(*SavedImage)(nil),            // 23: gang.v1.SavedImage
+	(*SharedInput)(nil),           // 24: gang.v1.SharedInput
+	(*Holder)(nil),                // 25: gang.v1.Holder
+	(*JobProgress)(nil),           // 26: gang.v1.JobProgress
+	(*TimeAccount)(nil),           // 27: gang.v1.TimeAccount
+	(*Event)(nil),                 // 28: gang.v1.Event
+	nil,                           // 29: gang.v1.Job.AddressesEntry
+	nil,                           // 30: gang.v1.Event.NumbersEntry
+	nil,                           // 31: gang.v1.Event.LabelsEntry
+	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
+	(*WarningSignal)(nil),         // 33: gang.v1.WarningSignal
+	(*SlurmJob)(nil),              // 34: gang.v1.SlurmJob
+	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
+	(*Cause)(nil),                 // 36: gang.v1.Cause
+	(*JobSignal)(nil),             // 37: gang.v1.JobSignal
+	(*StepHistory)(nil),           // 38: gang.v1.StepHistory
+	(*Outage)(nil),                // 39: gang.v1.Outage
 }
 var file_api_gangpb_job_proto_depIdxs = []int32{
 	2,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
-	13, // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
-	31, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	31, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
-	32, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
+	14, // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
+	32, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	32, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
+	33, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
 	8,  // 5: gang.v1.JobSpec.after:type_name -> gang.v1.Dependency
 	10, // 6: gang.v1.JobSpec.ensemble:type_name -> gang.v1.Ensemble
 	11, // 7: gang.v1.JobSpec.output_identities:type_name -> gang.v1.DirectoryIdentity
 	7,  // 8: gang.v1.JobSpec.input_links:type_name -> gang.v1.DirectoryLinks
 	6,  // 9: gang.v1.JobSpec.path_entries:type_name -> gang.v1.PathEntry
 	5,  // 10: gang.v1.JobSpec.roots:type_name -> gang.v1.Root
-	33, // 11: gang.v1.JobSpec.slurm:type_name -> gang.v1.SlurmJob
-	34, // 12: gang.v1.JobSpec.begin_time:type_name -> google.protobuf.Timestamp
-	34, // 13: gang.v1.JobSpec.deadline:type_name -> google.protobuf.Timestamp
-	31, // 14: gang.v1.JobSpec.stall_timeout:type_name -> google.protobuf.Duration
+	34, // 11: gang.v1.JobSpec.slurm:type_name -> gang.v1.SlurmJob
+	35, // 12: gang.v1.JobSpec.begin_time:type_name -> google.protobuf.Timestamp
+	35, // 13: gang.v1.JobSpec.deadline:type_name -> google.protobuf.Timestamp
+	32, // 14: gang.v1.JobSpec.stall_timeout:type_name -> google.protobuf.Duration
 	0,  // 15: gang.v1.Dependency.condition:type_name -> gang.v1.DependencyCondition
-	34, // 16: gang.v1.Publication.blocked_time:type_name -> google.protobuf.Timestamp
-	31, // 17: gang.v1.Publication.blocked_unpaused_time:type_name -> google.protobuf.Duration
+	35, // 16: gang.v1.Publication.blocked_time:type_name -> google.protobuf.Timestamp
+	32, // 17: gang.v1.Publication.blocked_unpaused_time:type_name -> google.protobuf.Duration
 	1,  // 18: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
-	4,  // 19: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
-	14, // 20: gang.v1.Job.owner:type_name -> gang.v1.Owner
-	3,  // 21: gang.v1.Job.state:type_name -> gang.v1.JobState
-	16, // 22: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
-	21, // 23: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
-	18, // 24: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	34, // 25: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	34, // 26: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	34, // 27: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
-	19, // 28: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
-	25, // 29: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	28, // 30: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	26, // 31: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
-	34, // 32: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
-	21, // 33: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
-	21, // 34: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
-	21, // 35: gang.v1.Job.pre_stall_checkpoint:type_name -> gang.v1.Checkpoint
-	35, // 36: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	36, // 37: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
-	34, // 38: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
-	12, // 39: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
-	23, // 40: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
-	37, // 41: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
-	9,  // 42: gang.v1.Job.publication:type_name -> gang.v1.Publication
-	3,  // 43: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	35, // 44: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	20, // 45: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	22, // 46: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	22, // 47: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	22, // 48: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
-	22, // 49: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	22, // 50: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	34, // 51: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	34, // 52: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	31, // 53: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	26, // 54: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	9,  // 55: gang.v1.Checkpoint.publication:type_name -> gang.v1.Publication
-	24, // 56: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	22, // 57: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
-	31, // 58: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	31, // 59: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	31, // 60: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	26, // 61: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	38, // 62: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
-	31, // 63: gang.v1.JobProgress.stall_duration:type_name -> google.protobuf.Duration
-	34, // 64: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	29, // 65: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	30, // 66: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	35, // 67: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	17, // 68: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	13, // 19: gang.v1.OutputDelivery.applied:type_name -> gang.v1.AppliedOutput
+	4,  // 20: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
+	15, // 21: gang.v1.Job.owner:type_name -> gang.v1.Owner
+	3,  // 22: gang.v1.Job.state:type_name -> gang.v1.JobState
+	17, // 23: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
+	22, // 24: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
+	19, // 25: gang.v1.Job.migration:type_name -> gang.v1.Migration
+	35, // 26: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	35, // 27: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	35, // 28: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	20, // 29: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
+	26, // 30: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
+	29, // 31: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	27, // 32: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	35, // 33: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
+	22, // 34: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
+	22, // 35: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
+	22, // 36: gang.v1.Job.pre_stall_checkpoint:type_name -> gang.v1.Checkpoint
+	36, // 37: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	37, // 38: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	35, // 39: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
+	12, // 40: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
+	24, // 41: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
+	38, // 42: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
+	9,  // 43: gang.v1.Job.publication:type_name -> gang.v1.Publication
+	3,  // 44: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	36, // 45: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	21, // 46: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	23, // 47: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	23, // 48: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	23, // 49: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
+	23, // 50: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	23, // 51: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	35, // 52: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	35, // 53: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	32, // 54: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	27, // 55: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	9,  // 56: gang.v1.Checkpoint.publication:type_name -> gang.v1.Publication
+	25, // 57: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	23, // 58: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
+	32, // 59: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	32, // 60: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	32, // 61: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	27, // 62: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	39, // 63: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
+	32, // 64: gang.v1.JobProgress.stall_duration:type_name -> google.protobuf.Duration
+	35, // 65: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	30, // 66: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	31, // 67: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	36, // 68: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	18, // 69: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }
@@ -3545,7 +3655,7 @@ func file_api_gangpb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_proto_rawDesc), len(file_api_gangpb_job_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

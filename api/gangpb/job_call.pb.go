@@ -225,7 +225,9 @@ type Claim struct {
 	// A lock's claim also ends after a restart, unless the job renews it. Its holder cannot take it again ahead of a job that waits.
 	IsLock bool `protobuf:"varint,3,opt,name=is_lock,json=isLock" json:"is_lock,omitempty"`
 	// A rename's claim outlasts a publication that leaves any path unwritten, because the old name may have stayed.
-	IsRename      bool `protobuf:"varint,4,opt,name=is_rename,json=isRename" json:"is_rename,omitempty"`
+	IsRename bool `protobuf:"varint,4,opt,name=is_rename,json=isRename" json:"is_rename,omitempty"`
+	// The job has undone the operation. Its claim ends if that still has this sequence, and none is granted.
+	IsWithdrawn   bool `protobuf:"varint,1400,opt,name=is_withdrawn,json=isWithdrawn" json:"is_withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,13 @@ func (x *Claim) GetIsLock() bool {
 func (x *Claim) GetIsRename() bool {
 	if x != nil {
 		return x.IsRename
+	}
+	return false
+}
+
+func (x *Claim) GetIsWithdrawn() bool {
+	if x != nil {
+		return x.IsWithdrawn
 	}
 	return false
 }
@@ -641,12 +650,14 @@ const file_api_gangpb_job_call_proto_rawDesc = "" +
 	"\fquery_claims\x18\x15 \x01(\v2\x13.gang.v1.ClaimQueryH\x00R\vqueryClaims\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestIdB\x06\n" +
-	"\x04kind\"k\n" +
+	"\x04kind\"\x8f\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_lock\x18\x03 \x01(\bR\x06isLock\x12\x1b\n" +
-	"\tis_rename\x18\x04 \x01(\bR\bisRename\" \n" +
+	"\tis_rename\x18\x04 \x01(\bR\bisRename\x12\"\n" +
+	"\fis_withdrawn\x18\xf8\n" +
+	" \x01(\bR\visWithdrawn\" \n" +
 	"\n" +
 	"ClaimQuery\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\"\x9d\x01\n" +

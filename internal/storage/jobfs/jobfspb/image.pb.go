@@ -287,8 +287,10 @@ type Whiteout struct {
 	OutputInode uint64 `protobuf:"varint,142,opt,name=output_inode,json=outputInode,proto3" json:"output_inode,omitempty"`
 	// The job renamed that input, which only one of several programs can do.
 	IsInputRenamed bool `protobuf:"varint,143,opt,name=is_input_renamed,json=isInputRenamed,proto3" json:"is_input_renamed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The modification times of the job's removed directories of this name that never had an entry.
+	EmptyDirectoryTimes *TimeRange `protobuf:"bytes,1400,opt,name=empty_directory_times,json=emptyDirectoryTimes,proto3" json:"empty_directory_times,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Whiteout) Reset() {
@@ -375,6 +377,13 @@ func (x *Whiteout) GetIsInputRenamed() bool {
 		return x.IsInputRenamed
 	}
 	return false
+}
+
+func (x *Whiteout) GetEmptyDirectoryTimes() *TimeRange {
+	if x != nil {
+		return x.EmptyDirectoryTimes
+	}
+	return nil
 }
 
 type TimeRange struct {
@@ -2304,7 +2313,9 @@ type InheritedChange struct {
 	// Belongs to mode_author.
 	GroupId *uint32 `protobuf:"varint,9,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
 	// What an ancestor's earlier output may have left in a live base, and its last one removes.
-	Whiteout      *Whiteout `protobuf:"bytes,30,opt,name=whiteout,proto3" json:"whiteout,omitempty"`
+	Whiteout *Whiteout `protobuf:"bytes,30,opt,name=whiteout,proto3" json:"whiteout,omitempty"`
+	// If the ancestors have only appended to the file: the end of its contents, in order.
+	Tails         []*InheritedChange_Tail `protobuf:"bytes,1400,rep,name=tails,proto3" json:"tails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2409,6 +2420,13 @@ func (x *InheritedChange) GetWhiteout() *Whiteout {
 	return nil
 }
 
+func (x *InheritedChange) GetTails() []*InheritedChange_Tail {
+	if x != nil {
+		return x.Tails
+	}
+	return nil
+}
+
 type VolumeIndex_Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *ObjectKey             `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2470,6 +2488,68 @@ func (x *VolumeIndex_Object) GetEnd() uint64 {
 	return 0
 }
 
+// Tail is what one ancestor has appended to a file of a live base.
+type InheritedChange_Tail struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Author uint64                 `protobuf:"fixed64,1,opt,name=author,proto3" json:"author,omitempty"`
+	Length uint64                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	// Entry.tail_start.
+	Start         uint64 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritedChange_Tail) Reset() {
+	*x = InheritedChange_Tail{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritedChange_Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritedChange_Tail) ProtoMessage() {}
+
+func (x *InheritedChange_Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritedChange_Tail.ProtoReflect.Descriptor instead.
+func (*InheritedChange_Tail) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{22, 0}
+}
+
+func (x *InheritedChange_Tail) GetAuthor() uint64 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *InheritedChange_Tail) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *InheritedChange_Tail) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 var File_internal_storage_jobfs_jobfspb_image_proto protoreflect.FileDescriptor
 
 const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
@@ -2498,7 +2578,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12\x1d\n" +
 	"\n" +
-	"birth_time\x18\x03 \x01(\x10R\tbirthTime\"\xb6\x02\n" +
+	"birth_time\x18\x03 \x01(\x10R\tbirthTime\"\x82\x03\n" +
 	"\bWhiteout\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\x06R\ffingerprints\x122\n" +
@@ -2508,7 +2588,9 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\vinput_inode\x18\x8d\x01 \x01(\x04R\n" +
 	"inputInode\x12\"\n" +
 	"\foutput_inode\x18\x8e\x01 \x01(\x04R\voutputInode\x12)\n" +
-	"\x10is_input_renamed\x18\x8f\x01 \x01(\bR\x0eisInputRenamed\"J\n" +
+	"\x10is_input_renamed\x18\x8f\x01 \x01(\bR\x0eisInputRenamed\x12J\n" +
+	"\x15empty_directory_times\x18\xf8\n" +
+	" \x01(\v2\x15.gang.jobfs.TimeRangeR\x13emptyDirectoryTimes\"J\n" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x10R\x04last\x12\x13\n" +
@@ -2701,7 +2783,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"importTime\x12@\n" +
 	"\x12inherited_removals\x18< \x03(\v2\x11.gang.jobfs.EntryR\x11inheritedRemovals\x12\x1c\n" +
 	"\tancestors\x18= \x03(\x06R\tancestors\x12H\n" +
-	"\x11inherited_changes\x18> \x03(\v2\x1b.gang.jobfs.InheritedChangeR\x10inheritedChangesJ\x04\b\x04\x10\x05\"\xfc\x02\n" +
+	"\x11inherited_changes\x18> \x03(\v2\x1b.gang.jobfs.InheritedChangeR\x10inheritedChangesJ\x04\b\x04\x10\x05\"\x83\x04\n" +
 	"\x0fInheritedChange\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
 	"\x0fcontents_author\x18\x02 \x01(\x06R\x0econtentsAuthor\x12\x1d\n" +
@@ -2715,7 +2797,13 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x11modification_time\x18\a \x01(\x03R\x10modificationTime\x12+\n" +
 	"\x11base_fingerprints\x18\b \x03(\x06R\x10baseFingerprints\x12\x1e\n" +
 	"\bgroup_id\x18\t \x01(\rH\x00R\agroupId\x88\x01\x01\x120\n" +
-	"\bwhiteout\x18\x1e \x01(\v2\x14.gang.jobfs.WhiteoutR\bwhiteoutB\v\n" +
+	"\bwhiteout\x18\x1e \x01(\v2\x14.gang.jobfs.WhiteoutR\bwhiteout\x127\n" +
+	"\x05tails\x18\xf8\n" +
+	" \x03(\v2 .gang.jobfs.InheritedChange.TailR\x05tails\x1aL\n" +
+	"\x04Tail\x12\x16\n" +
+	"\x06author\x18\x01 \x01(\x06R\x06author\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x04R\x05startB\v\n" +
 	"\t_group_idB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
 
 var (
@@ -2731,77 +2819,80 @@ func file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
-	(Lock_Type)(0),             // 0: gang.jobfs.Lock.Type
-	(*Attributes)(nil),         // 1: gang.jobfs.Attributes
-	(*BaseReference)(nil),      // 2: gang.jobfs.BaseReference
-	(*Whiteout)(nil),           // 3: gang.jobfs.Whiteout
-	(*TimeRange)(nil),          // 4: gang.jobfs.TimeRange
-	(*LiveState)(nil),          // 5: gang.jobfs.LiveState
-	(*LostName)(nil),           // 6: gang.jobfs.LostName
-	(*UnseenLinks)(nil),        // 7: gang.jobfs.UnseenLinks
-	(*CloseState)(nil),         // 8: gang.jobfs.CloseState
-	(*Link)(nil),               // 9: gang.jobfs.Link
-	(*Inode)(nil),              // 10: gang.jobfs.Inode
-	(*ExtentList)(nil),         // 11: gang.jobfs.ExtentList
-	(*ObjectKey)(nil),          // 12: gang.jobfs.ObjectKey
-	(*VolumeIndex)(nil),        // 13: gang.jobfs.VolumeIndex
-	(*Lock)(nil),               // 14: gang.jobfs.Lock
-	(*HeldLock)(nil),           // 15: gang.jobfs.HeldLock
-	(*Tree)(nil),               // 16: gang.jobfs.Tree
-	(*FormerOutput)(nil),       // 17: gang.jobfs.FormerOutput
-	(*ContestedDirectory)(nil), // 18: gang.jobfs.ContestedDirectory
-	(*DirectoryMove)(nil),      // 19: gang.jobfs.DirectoryMove
-	(*UndoneChange)(nil),       // 20: gang.jobfs.UndoneChange
-	(*Entry)(nil),              // 21: gang.jobfs.Entry
-	(*InputManifest)(nil),      // 22: gang.jobfs.InputManifest
-	(*InheritedChange)(nil),    // 23: gang.jobfs.InheritedChange
-	(*VolumeIndex_Object)(nil), // 24: gang.jobfs.VolumeIndex.Object
+	(Lock_Type)(0),               // 0: gang.jobfs.Lock.Type
+	(*Attributes)(nil),           // 1: gang.jobfs.Attributes
+	(*BaseReference)(nil),        // 2: gang.jobfs.BaseReference
+	(*Whiteout)(nil),             // 3: gang.jobfs.Whiteout
+	(*TimeRange)(nil),            // 4: gang.jobfs.TimeRange
+	(*LiveState)(nil),            // 5: gang.jobfs.LiveState
+	(*LostName)(nil),             // 6: gang.jobfs.LostName
+	(*UnseenLinks)(nil),          // 7: gang.jobfs.UnseenLinks
+	(*CloseState)(nil),           // 8: gang.jobfs.CloseState
+	(*Link)(nil),                 // 9: gang.jobfs.Link
+	(*Inode)(nil),                // 10: gang.jobfs.Inode
+	(*ExtentList)(nil),           // 11: gang.jobfs.ExtentList
+	(*ObjectKey)(nil),            // 12: gang.jobfs.ObjectKey
+	(*VolumeIndex)(nil),          // 13: gang.jobfs.VolumeIndex
+	(*Lock)(nil),                 // 14: gang.jobfs.Lock
+	(*HeldLock)(nil),             // 15: gang.jobfs.HeldLock
+	(*Tree)(nil),                 // 16: gang.jobfs.Tree
+	(*FormerOutput)(nil),         // 17: gang.jobfs.FormerOutput
+	(*ContestedDirectory)(nil),   // 18: gang.jobfs.ContestedDirectory
+	(*DirectoryMove)(nil),        // 19: gang.jobfs.DirectoryMove
+	(*UndoneChange)(nil),         // 20: gang.jobfs.UndoneChange
+	(*Entry)(nil),                // 21: gang.jobfs.Entry
+	(*InputManifest)(nil),        // 22: gang.jobfs.InputManifest
+	(*InheritedChange)(nil),      // 23: gang.jobfs.InheritedChange
+	(*VolumeIndex_Object)(nil),   // 24: gang.jobfs.VolumeIndex.Object
+	(*InheritedChange_Tail)(nil), // 25: gang.jobfs.InheritedChange.Tail
 }
 var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Attributes.base:type_name -> gang.jobfs.BaseReference
 	4,  // 1: gang.jobfs.Whiteout.own_times:type_name -> gang.jobfs.TimeRange
 	3,  // 2: gang.jobfs.Whiteout.children:type_name -> gang.jobfs.Whiteout
-	3,  // 3: gang.jobfs.LiveState.whiteouts:type_name -> gang.jobfs.Whiteout
-	4,  // 4: gang.jobfs.LiveState.saved_times:type_name -> gang.jobfs.TimeRange
-	7,  // 5: gang.jobfs.LiveState.unseen_links:type_name -> gang.jobfs.UnseenLinks
-	6,  // 6: gang.jobfs.LiveState.lost_name:type_name -> gang.jobfs.LostName
-	2,  // 7: gang.jobfs.LostName.file:type_name -> gang.jobfs.BaseReference
-	2,  // 8: gang.jobfs.UnseenLinks.file:type_name -> gang.jobfs.BaseReference
-	1,  // 9: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
-	9,  // 10: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
-	11, // 11: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
-	8,  // 12: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
-	5,  // 13: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
-	24, // 14: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
-	0,  // 15: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
-	14, // 16: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
-	10, // 17: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
-	15, // 18: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	21, // 19: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
-	20, // 20: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
-	19, // 21: gang.jobfs.Tree.directory_moves:type_name -> gang.jobfs.DirectoryMove
-	21, // 22: gang.jobfs.Tree.locked_reads:type_name -> gang.jobfs.Entry
-	17, // 23: gang.jobfs.Tree.former_outputs:type_name -> gang.jobfs.FormerOutput
-	18, // 24: gang.jobfs.Tree.contested_directories:type_name -> gang.jobfs.ContestedDirectory
-	21, // 25: gang.jobfs.Tree.adopted_modes:type_name -> gang.jobfs.Entry
-	4,  // 26: gang.jobfs.FormerOutput.times:type_name -> gang.jobfs.TimeRange
-	21, // 27: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
-	3,  // 28: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
-	21, // 29: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	21, // 30: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	7,  // 31: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
-	21, // 32: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	21, // 33: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	23, // 34: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	3,  // 35: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
-	12, // 36: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	4,  // 3: gang.jobfs.Whiteout.empty_directory_times:type_name -> gang.jobfs.TimeRange
+	3,  // 4: gang.jobfs.LiveState.whiteouts:type_name -> gang.jobfs.Whiteout
+	4,  // 5: gang.jobfs.LiveState.saved_times:type_name -> gang.jobfs.TimeRange
+	7,  // 6: gang.jobfs.LiveState.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	6,  // 7: gang.jobfs.LiveState.lost_name:type_name -> gang.jobfs.LostName
+	2,  // 8: gang.jobfs.LostName.file:type_name -> gang.jobfs.BaseReference
+	2,  // 9: gang.jobfs.UnseenLinks.file:type_name -> gang.jobfs.BaseReference
+	1,  // 10: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
+	9,  // 11: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
+	11, // 12: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
+	8,  // 13: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
+	5,  // 14: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
+	24, // 15: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	0,  // 16: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
+	14, // 17: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
+	10, // 18: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
+	15, // 19: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
+	21, // 20: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
+	20, // 21: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
+	19, // 22: gang.jobfs.Tree.directory_moves:type_name -> gang.jobfs.DirectoryMove
+	21, // 23: gang.jobfs.Tree.locked_reads:type_name -> gang.jobfs.Entry
+	17, // 24: gang.jobfs.Tree.former_outputs:type_name -> gang.jobfs.FormerOutput
+	18, // 25: gang.jobfs.Tree.contested_directories:type_name -> gang.jobfs.ContestedDirectory
+	21, // 26: gang.jobfs.Tree.adopted_modes:type_name -> gang.jobfs.Entry
+	4,  // 27: gang.jobfs.FormerOutput.times:type_name -> gang.jobfs.TimeRange
+	21, // 28: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
+	3,  // 29: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
+	21, // 30: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	21, // 31: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	7,  // 32: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	21, // 33: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	21, // 34: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	23, // 35: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	3,  // 36: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	25, // 37: gang.jobfs.InheritedChange.tails:type_name -> gang.jobfs.InheritedChange.Tail
+	12, // 38: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
@@ -2819,7 +2910,7 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
