@@ -30,7 +30,8 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint()), c.checkHoldersAreUp(j, request.GetCheckpoint())); err != nil {
+	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint()), c.checkHoldersAreUp(j, request.GetCheckpoint()),
+		c.checkHandoverFits(j, request.GetContinuation())); err != nil {
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
 	j.retainPreFailureCheckpoint(request.GetCheckpoint())

@@ -96,6 +96,9 @@ type Core struct {
 	hostFailureCount int
 	watchedPaths     map[string]*watchedPath
 	linkSurvey       linkSurvey
+	// blockedJobs need hosts, and lacked only slots that other jobs hold in the newest scheduleJobs. The highest priority is first.
+	blockedJobs     []*job
+	defragmentation defragmentation
 	// deadlineCheckAt is the uptime of the next prediction for deadlines.
 	deadlineCheckAt time.Duration
 	// staleHosts need a new directive.

@@ -115,7 +115,9 @@ func (c *Core) evacuateJob(j *job) {
 		return
 	}
 	j.drainCall = c.startCall(c.hostsByName[j.GetCoordinator()], request, drainCallTimeout, func(result CallResult) {
-		j.drainCall = 0
+		if j.drainCall = 0; !j.wait.isActive {
+			c.setStandby(j, standby{})
+		}
 		c.recordEvacuationStep(j, result.Err)
 		if result.Err != nil && c.hostsByName[source] != nil {
 			if wait(result.Err); j.isBatch() {
@@ -139,7 +141,7 @@ func (c *Core) planDrainStep(j *job) (source string, request proto.Message, err 
 		// The coordinator asks for a new plan for this cut, and drops the one from before the drain.
 		request = &gangpb.CheckpointRequest{Job: j.buildFence()}
 		j.drainAt = c.uptime + drainRetryDelay
-		if reason := checkHostCount(c.buildCluster((*host).isSchedulable)); reason != "" {
+		if reason := c.checkHostCount((*host).isSchedulable); reason != "" {
 			err = errors.New(reason)
 		}
 	}
@@ -155,27 +157,48 @@ func (j *job) listPlannedReplicas() []string {
 }
 
 // planHandover returns the request that restarts the job from a fresh cut, if the job fits without
-// the draining hosts.
+// the draining hosts. It reserves the slots of that restart as the job's standby.
 func (c *Core) planHandover(j *job) (*gangpb.CheckpointRequest, error) {
-	cluster := c.buildCluster((*host).isSchedulable)
-	if reason := checkHostCount(cluster); reason != "" {
+	if reason := c.checkHostCount((*host).mayHoldNewJobs); reason != "" {
 		return nil, errors.New(reason)
 	}
 	handover := &gangpb.CheckpointRequest{Job: j.buildFence(), Continuation: gangpb.Continuation_CONTINUATION_RESTART}
 	if j.isBatch() {
 		return handover, c.checkBatchHandover(j)
 	}
-	// Jobs that are leaving already will take the same free slots, so one goes at a time.
+	// A move that has not reserved its destination yet will take the same free slots, so one job goes at a time.
 	if index := slices.IndexFunc(c.jobs, func(other *job) bool { return other.drainCall != 0 && !other.isBatch() }); index >= 0 {
 		return nil, fmt.Errorf("job %s goes first", c.jobs[index].GetId())
 	}
-	cluster.Release(listRankHosts(j.Job), j.getDemand())
+	cluster := c.buildCluster((*host).isSchedulable)
+	if !c.hostsByName[j.GetCoordinator()].avoidsDisk() {
+		c.reserveRecoverySlots(cluster, true)
+	}
 	request := c.buildRequest(j)
-	request.PreviousHosts, request.CPUClass, request.KeepSpare = listRankHosts(j.Job), proto.String(j.record.GetCpuClass()), false
 	// The job's next cuts correct its estimates, so the drain can wait for them.
-	request.Disk.GuessedShare, request.Disk.KeepsPreviousHosts = 0, false
-	_, err := cluster.Place(request)
+	request.CPUClass, request.Disk.GuessedShare, request.Disk.KeepsPreviousHosts = proto.String(j.record.GetCpuClass()), 0, false
+	hosts, err := releaseOwnSlots(cluster, j).Place(request)
+	if err == nil && !j.wait.isActive && j.GetMigration() == nil {
+		c.setStandby(j, standby{hosts: hosts, spareSlots: j.listSpareSlots(hosts)})
+	}
 	return handover, err
+}
+
+// checkHandoverFits returns an error if a commit with continuation would stop a job that may stay on its hosts and has no slots
+// elsewhere. A failure, a recovery or a change of the leader may have taken them during the save.
+func (c *Core) checkHandoverFits(j *job, continuation gangpb.Continuation) error {
+	mayBeUrgent := func(h *host) bool { return h.isLeftUrgently() || !h.liveness.isConfirmed }
+	if continuation != gangpb.Continuation_CONTINUATION_RESTART || j.isBatch() || j.GetStopRequest() != nil ||
+		c.findJobHost(j, (*host).isEvacuated) == "" || c.findJobHost(j, mayBeUrgent) != "" {
+		return nil
+	}
+	request := c.buildRequest(j)
+	request.CPUClass = proto.String(j.record.GetCpuClass())
+	cluster := c.buildCluster(func(h *host) bool { return !h.isAbsent() && h.isInService() && !h.isDiskFull() })
+	if _, err := releaseOwnSlots(cluster, j).Place(request); err != nil {
+		return fmt.Errorf("the job no longer fits on other hosts: %w", err)
+	}
+	return nil
 }
 
 // planEvacuation returns the request that moves all ranks from source in one freeze, to as few hosts as

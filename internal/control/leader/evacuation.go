@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/control/scheduler"
 )
 
 // Jobs leave a quarantined host, and one whose agent stops, by the steps of a drain. Unlike a drain, neither can wait forever.
@@ -73,11 +72,6 @@ func (s *hostSet) findHostName(names []string, matches func(*host) bool) string 
 // findJobHost returns a host that matches and has the job's coordinator or a rank, or "".
 func (s *hostSet) findJobHost(j *job, matches func(*host) bool) string {
 	return s.findHostName(append(listRankHosts(j.Job), j.GetCoordinator()), matches)
-}
-
-func (c *Core) canPlace(cluster *scheduler.Cluster, j *job) bool {
-	_, err := cluster.Place(c.buildRequest(j))
-	return err == nil && checkHostCount(cluster) == ""
 }
 
 // planStopStep is planDrainStep for a job on the stopping or evicting host source. If the ranks cannot move, the job restarts
@@ -179,9 +173,8 @@ func (c *Core) canRestartElsewhere(j *job) bool {
 			return false
 		}
 	}
-	cluster := c.buildCluster((*host).isSchedulable)
-	cluster.Release(slices.Concat(listRankHosts(j.Job), j.GetMigration().ListDestinations()), j.getDemand())
-	return c.canPlace(cluster, j)
+	_, err := releaseOwnSlots(c.buildCluster((*host).isSchedulable), j).Place(c.buildRequest(j))
+	return err == nil && c.checkCopyHosts(j) == ""
 }
 
 // checkNoRescue returns an error while ranks of the job are moving off a faulty disk, on which a cut would fail or hang.

@@ -17,6 +17,8 @@ import (
 type jobWait struct {
 	// isStopped is false while the job may be running without the leader.
 	isActive, isStopped bool
+	// plansRestart is set if the job restarts only once its standby has slots.
+	plansRestart bool
 	// awaitsReport is set while the next report of the coordinator decides.
 	awaitsReport bool
 	// reason is shown as a part of the job's reason.
@@ -150,7 +152,7 @@ func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence
 	}
 	deadline := c.computeDeadline(j, evidence)
 	// The other jobs have nothing to lose, or do not restart.
-	if j.GetState() == stateRunning && !j.isBatch() && !j.isLeavingSince(evidence.startAt) {
+	if j.wait.plansRestart = j.GetState() == stateRunning && !j.isBatch() && !j.isLeavingSince(evidence.startAt); j.wait.plansRestart {
 		if c.uptime >= j.wait.planAt || j.wait.standby.err == nil && c.uptime >= max(deadline, j.wait.graceUntil) {
 			c.updateStandby(cluster, j, evidence)
 		}

@@ -83,6 +83,8 @@ type job struct {
 	drainCall  CallID
 	drainAt    time.Duration
 	evacuation evacuation
+	// defragmentAt is the earliest time at which ranks move to make room for another job.
+	defragmentAt time.Duration
 	// throttledAt is since when the host of a batch job has reported it as throttled, or nil.
 	throttledAt *time.Duration
 	// suspendCall is the outstanding suspension for a preemption, and suspendAt the earliest time of the next.

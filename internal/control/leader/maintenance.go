@@ -88,9 +88,11 @@ func (c *Core) selectDrainedHosts(request *gangpb.StartDrainRequest) (hosts []*h
 
 // requestDrains applies request to all of hosts or to none, so that no work moves from one of them to another.
 func (c *Core) requestDrains(hosts []*host, subject, user string, request *gangpb.StartDrainRequest) error {
-	remainingCount := len(c.listHostNames(func(other *host) bool { return !other.isDraining() && !slices.Contains(hosts, other) }))
+	remainingCount := len(c.listHostNames(func(other *host) bool { return other.staysInService() && !slices.Contains(hosts, other) }))
+	hasCopy := func(h *host) bool { return c.holdsImage(h, func(*gangpb.SavedImage) bool { return true }) }
+	// A host without a copy may be the only one that can take that of a lost or draining host.
 	losesCopy := func(h *host) bool {
-		return !h.isDraining() && c.holdsImage(h, func(*gangpb.SavedImage) bool { return true })
+		return !h.isDraining() && hasCopy(h) || h.staysInService() && slices.ContainsFunc(c.hosts, hasCopy)
 	}
 	if remainingCount < requiredCopyCount && slices.ContainsFunc(hosts, losesCopy) {
 		return status.Errorf(codes.FailedPrecondition, "cannot drain %s: checkpoints need %d hosts; remaining hosts: %d", subject, requiredCopyCount, remainingCount)

@@ -71,6 +71,10 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 	if requested != "" {
 		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested, j.GetSpec().GetVMSize())
 	}
+	if source := c.hostsByName[j.GetRanks()[ranks[0]].GetHost()]; !source.isLeftUrgently() && !source.avoidsDisk() {
+		// A move between hosts in service frees as many slots as it takes.
+		c.reserveRecoverySlots(cluster, !source.isInService())
+	}
 	unlimited := request
 	avoidedHosts := slices.Concat(limits.GetAvoidHosts(), c.listNeighborDestinations(j.GetRanks()[ranks[0]].GetHost()))
 	request.ExcludedHosts = slices.Concat(request.ExcludedHosts, avoidedHosts)

@@ -134,6 +134,10 @@ func (c *Core) reviewHealth() {
 			c.reviewQuarantine(h, census)
 		}
 	}
+	yielding := slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return !h.getQuarantinePolicy().yields })
+	for _, h := range c.listNeededHosts(yielding) {
+		c.releaseHost(h, "a job cannot run without it")
+	}
 	for _, policy := range faultPolicies {
 		for _, h := range census.faultyHosts {
 			if fault := h.findFault(policy.kind); fault != nil && c.mayQuarantine(h, policy, census) {
@@ -216,7 +220,7 @@ func (c *Core) mayQuarantine(h *host, policy faultPolicy, census faultCensus) bo
 			}
 		}
 	}
-	return quarantinedCount < computeQuarantineLimit(availableCount, policy) && (!policy.yields || !c.isHostNeeded(h))
+	return quarantinedCount < computeQuarantineLimit(availableCount, policy) && (!policy.yields || c.listNeededHosts([]*host{h}) == nil)
 }
 
 func (c *Core) quarantineHost(h *host, fault *gangpb.HostFault) {
@@ -237,8 +241,6 @@ func (c *Core) reviewQuarantine(h *host, census faultCensus) {
 	switch {
 	case c.isWidespread(policy, census):
 		c.releaseHost(h, fmt.Sprintf("%d hosts have the same fault", census.affectedCounts[policy.kind]))
-	case policy.yields && h.isLive() && c.isHostNeeded(h):
-		c.releaseHost(h, "a job cannot run without it")
 	case !h.isLive() || h.findFault(policy.kind) != nil || c.isMountSurveyPending(h.record.GetQuarantine().GetFault().GetPath()):
 		h.health.probationAt = c.uptime
 	case c.hasReached(h.health.probationAt + retry.ComputeBackoff(policy.probation, h.health.releaseCount, maxProbation)):
@@ -261,24 +263,4 @@ func (c *Core) releaseHost(h *host, reason string) {
 func (c *Core) setQuarantine(h *host, quarantine *gangpb.Quarantine, event *gangpb.Event) {
 	c.updateHost(h, func(record *statepb.HostRecord) { record.Quarantine = quarantine }, event)
 	c.staleHosts[h.name] = true
-}
-
-// isHostNeeded reports whether some job that waits for hosts fits only with h. A queued job can wait for other jobs to end.
-func (c *Core) isHostNeeded(h *host) bool {
-	waiting := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool {
-		return j.isPlaced() || j.isBatch() || j.GetState() != stateRecovering && j.GetState() != stateQueued
-	})
-	if len(waiting) == 0 || h.isDraining() {
-		return false
-	}
-	// A host that is only between sessions, as after a failover, is about to be available.
-	isAvailable := func(other *host) bool { return other != h && !other.isUnresponsive() && other.isInService() }
-	without, with := c.buildCluster(isAvailable), c.buildCluster(func(other *host) bool { return other == h || isAvailable(other) })
-	return slices.ContainsFunc(waiting, func(j *job) bool {
-		without, with := without, with
-		if j.GetState() == stateQueued {
-			without, with = without.CloneEmpty(), with.CloneEmpty()
-		}
-		return !c.canPlace(without, j) && c.canPlace(with, j)
-	})
 }

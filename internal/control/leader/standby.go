@@ -17,7 +17,7 @@ import (
 // standbyPlanInterval bounds how often the restart of a job that is not overdue is planned.
 const standbyPlanInterval = time.Second
 
-// standby is the planned restart of a waiting job.
+// standby is the planned restart of a job that waits, or that saves its checkpoint to leave a host.
 type standby struct {
 	// hosts is indexed by VM. It is nil if the job would first preempt others, or cannot restart.
 	hosts []string
@@ -39,15 +39,21 @@ func (c *Core) updateStandby(cluster *scheduler.Cluster, j *job, evidence *silen
 	}
 	planned := standby{lostHosts: evidence.hosts}
 	planned.hosts, planned.err = c.planRestart(cluster, j, preferredHosts, evidence.links)
-	ownCounts := countNames(listRankHosts(j.Job))
-	for _, name := range planned.hosts {
-		if ownCounts[name]--; ownCounts[name] < 0 {
-			planned.spareSlots = append(planned.spareSlots, name)
-		}
-	}
+	planned.spareSlots = j.listSpareSlots(planned.hosts)
 	cluster.Reserve(planned.spareSlots, j.getDemand())
 	c.setStandby(j, planned)
 	j.wait.planAt = c.uptime + standbyPlanInterval
+}
+
+// listSpareSlots returns those of hosts, one for each slot, that are beyond the job's own.
+func (j *job) listSpareSlots(hosts []string) (spareSlots []string) {
+	ownCounts := countNames(listRankHosts(j.Job))
+	for _, name := range hosts {
+		if ownCounts[name]--; ownCounts[name] < 0 {
+			spareSlots = append(spareSlots, name)
+		}
+	}
+	return spareSlots
 }
 
 func (c *Core) setStandby(j *job, next standby) {
@@ -69,12 +75,12 @@ func (c *Core) setStandby(j *job, next standby) {
 // planRestart returns the hosts on which the job would restart now, without both ends of any of links.
 // It returns no hosts and no error if the job would first preempt others. It charges the disks of cluster.
 func (c *Core) planRestart(cluster *scheduler.Cluster, j *job, preferredHosts []string, links []*statepb.Link) ([]string, error) {
-	if reason := c.findBlockingReason(cluster, j); reason != "" {
+	if reason := c.findBlockingReason(j); reason != "" {
 		return nil, errors.New(reason)
 	}
 	links = slices.Concat(links, c.listBrokenLinks(j))
 	request, released := c.buildRequest(j), cluster.Clone()
-	request.PreviousHosts, request.AvoidHosts, request.KeepSpare = preferredHosts, mergeNames(rankLinkEnds(links), j.record.GetSuspectHosts()), false
+	request.PreviousHosts, request.AvoidHosts = preferredHosts, mergeNames(rankLinkEnds(links), j.record.GetSuspectHosts())
 	released.Release(listRankHosts(j.Job), request.Demand)
 	hosts, err := released.Place(request)
 	if err == nil {
@@ -84,22 +90,21 @@ func (c *Core) planRestart(cluster *scheduler.Cluster, j *job, preferredHosts []
 		cluster.ReserveDisks(hosts, request)
 		return hosts, nil
 	}
-	if victimIDs, _ := scheduler.NewPreemption(released, c.listPlacedJobs()).SelectVictims(request, c.getVictimFilter(j)); len(victimIDs) > 0 {
+	if len(c.selectVictims(released, c.listPlacedJobs(), j, request)) > 0 {
 		return nil, nil
 	}
-	return nil, err
+	return nil, errors.New(c.mentionFullDisks(err.Error()))
 }
 
 // recoverWithSpareSlots is recoverJobs with the spare slots of waiting jobs free. A standby that has lost a slot is dropped.
-func (c *Core) recoverWithSpareSlots(cluster *scheduler.Cluster, recovering []*job) (firstBlocked *job) {
+func (c *Core) recoverWithSpareSlots(cluster *scheduler.Cluster, recovering, waiting []*job) {
 	if len(recovering) == 0 {
-		return nil
+		return
 	}
-	waiting := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return j.wait.standby.spareSlots == nil })
 	for _, j := range waiting {
 		cluster.Release(j.wait.standby.spareSlots, j.getDemand())
 	}
-	firstBlocked = c.recoverJobs(cluster, recovering)
+	c.recoverJobs(cluster, recovering)
 	for _, j := range waiting {
 		if hasFreeSlots(cluster, j.wait.standby.spareSlots, j.getDemand()) {
 			cluster.Reserve(j.wait.standby.spareSlots, j.getDemand())
@@ -108,7 +113,6 @@ func (c *Core) recoverWithSpareSlots(cluster *scheduler.Cluster, recovering []*j
 			j.wait.planAt = 0
 		}
 	}
-	return firstBlocked
 }
 
 func hasFreeSlots(cluster *scheduler.Cluster, slots []string, demand scheduler.Resources) bool {

@@ -184,7 +184,7 @@ func (c *Core) newUploadError(reason string) error {
 // checkCanEverFit refuses a request that would not fit even if every host were up and idle.
 func (c *Core) checkCanEverFit(request scheduler.Request) error {
 	everyHost := c.buildCluster(func(*host) bool { return true }).CloneEmpty()
-	if reason := checkHostCount(everyHost); reason != "" {
+	if reason := c.checkHostCount(func(*host) bool { return true }); reason != "" {
 		return status.Errorf(codes.ResourceExhausted, "the job can never fit: %s", reason)
 	}
 	request.Disk = scheduler.DiskNeed{} // Space may be freed.
@@ -199,7 +199,10 @@ func (c *Core) checkGangAdmission(spec *gangpb.JobSpec) (uploadHosts []string, e
 	request := buildAdmissionRequest(spec)
 	cluster := c.buildCluster((*host).isSchedulable)
 	placement, err := cluster.Place(request)
-	reason := checkHostCount(cluster)
+	reason := c.checkHostCount((*host).mayHoldNewJobs)
+	if reason == "" && cluster.CountHosts() == 0 {
+		reason = "no host is ready"
+	}
 	if err != nil || reason != "" {
 		if err := c.checkCanEverFit(request); err != nil {
 			return nil, err

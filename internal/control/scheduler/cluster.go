@@ -12,6 +12,7 @@ package scheduler
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -162,6 +163,7 @@ func compareNoise(a, b *Host) int {
 type Cluster struct {
 	hosts       []Host
 	indexByName map[string]int
+	recoveries  []BlockedRecovery
 }
 
 // NewCluster takes ownership of hosts. Their order breaks ties.
@@ -187,6 +189,11 @@ func (c *Cluster) CloneEmpty() *Cluster {
 		host.Used, host.Batch, host.Disk.RoomBytes = Resources{}, BatchUsage{}, host.Disk.IdleRoomBytes
 	}
 	return empty
+}
+
+// CloneWithout returns a copy that lacks the hosts for which isOmitted is true.
+func (c *Cluster) CloneWithout(isOmitted map[string]bool) *Cluster {
+	return NewCluster(slices.DeleteFunc(slices.Clone(c.hosts), func(host Host) bool { return isOmitted[host.Name] }))
 }
 
 // CountHosts returns the number of hosts.

@@ -30,8 +30,8 @@ type Request struct {
 	KeepSpare bool
 	// LeavesNoisyHosts keeps ranks off previous hosts with minLeavingNoise, if quieter ones have room.
 	LeavesNoisyHosts bool
-	// blocked, if not nil, excludes the hosts that this other request could use.
-	blocked *Request
+	// earlier excludes the hosts that these other requests could use.
+	earlier []*Request
 	// isLastResort applies Disk.GuessedShare and Disk.KeepsPreviousHosts.
 	isLastResort bool
 }
@@ -39,7 +39,7 @@ type Request struct {
 const minLeavingNoise = 0.25
 
 func (r *Request) canUse(host *Host) bool {
-	return r != nil && r.permitsHost(host) && host.countTotalSlots(r.Demand) > 0
+	return r.permitsHost(host) && host.countTotalSlots(r.Demand) > 0
 }
 
 // candidate is a host with room for at least one rank.
@@ -160,7 +160,7 @@ func (c *Cluster) selectClass(request Request, disks *diskSlots, excluded []stri
 	var classes []*class
 	for index := range c.hosts {
 		host := &c.hosts[index]
-		if !request.permitsHost(host) || slices.Contains(excluded, host.Name) || request.blocked.canUse(host) {
+		if !request.permitsHost(host) || slices.Contains(excluded, host.Name) || slices.ContainsFunc(request.earlier, func(other *Request) bool { return other.canUse(host) }) {
 			continue
 		}
 		classIndex := slices.IndexFunc(classes, func(other *class) bool { return other.name == host.CPUClass })

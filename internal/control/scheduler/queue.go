@@ -158,21 +158,24 @@ func (p *admissionPass) decide(job *QueuedJob) Admission {
 	if reason := cmp.Or(p.shortages[job.getSlotShape()], p.shortages[job.getShape()]); reason != "" {
 		return Admission{Job: job, Reason: reason}
 	}
+	request := job.Request
+	request.earlier = p.cluster.listEarlierRequests(job.Precedence)
 	if p.preemption != nil {
-		return p.preempt(job, p.preemption, explainKeptSlots(p.preemptingID))
+		return p.preempt(job, request, p.preemption, explainKeptSlots(p.preemptingID))
 	}
 	delaysBlocked := p.blocked != nil && (job.TimeLimit == 0 || job.TimeLimit > p.backfillWindow)
 	if delaysBlocked && !p.blocked.mayBeOvertaken() {
-		return p.admitBesideBlocked(job)
+		return p.admitBesideBlocked(job, request)
 	}
-	hosts, err := p.cluster.Place(job.Request)
+	hosts, err := p.cluster.Place(request)
 	if err != nil {
 		p.recordBlocked(job)
+		reason := cmp.Or(p.cluster.explainEarlierRecovery(job), err.Error())
 		if !slices.ContainsFunc(p.placed, job.getVictimFilter().Matches) {
-			p.shortages[job.getRefusedShape(err)] = err.Error()
-			return Admission{Job: job, Reason: err.Error()}
+			p.shortages[job.getRefusedShape(err)] = reason
+			return Admission{Job: job, Reason: reason}
 		}
-		return p.preempt(job, NewPreemption(p.cluster, p.placed), err.Error())
+		return p.preempt(job, request, NewPreemption(p.cluster, p.placed), reason)
 	}
 	if delaysBlocked {
 		p.blocked.OvertakeCount++
@@ -182,10 +185,9 @@ func (p *admissionPass) decide(job *QueuedJob) Admission {
 }
 
 // admitBesideBlocked starts job if it fits on the hosts that the blocked job can never use.
-func (p *admissionPass) admitBesideBlocked(job *QueuedJob) Admission {
+func (p *admissionPass) admitBesideBlocked(job *QueuedJob, request Request) Admission {
 	if !p.keptShapes[job.getSlotShape()] && !p.keptShapes[job.getShape()] {
-		request := job.Request
-		request.blocked = &p.blocked.Request
+		request.earlier = append(request.earlier, &p.blocked.Request)
 		hosts, err := p.cluster.Place(request)
 		if err == nil {
 			p.cluster.ReservePlacement(hosts, request)
@@ -201,13 +203,13 @@ func explainKeptSlots(jobID string) string {
 }
 
 // preempt selects victims for a job that cannot start now for reason.
-func (p *admissionPass) preempt(job *QueuedJob, preemption *Preemption, reason string) Admission {
+func (p *admissionPass) preempt(job *QueuedJob, request Request, preemption *Preemption, reason string) Admission {
 	admission := Admission{Job: job, Reason: reason}
 	// A later job of this shape may find victims, unless this one has tried and found none.
 	if !job.MayPreempt {
 		return admission
 	}
-	if admission.VictimIDs, admission.IsPreempting = preemption.SelectVictims(job.Request, job.getVictimFilter()); !admission.IsPreempting {
+	if admission.VictimIDs, admission.IsPreempting = preemption.SelectVictims(request, job.getVictimFilter()); !admission.IsPreempting {
 		p.shortages[job.getShape()] = reason
 	} else if p.preemption == nil {
 		p.preemption, p.preemptingID = preemption, job.ID
