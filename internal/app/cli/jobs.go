@@ -137,7 +137,7 @@ func newJobView(job *gangpb.Job) jobView {
 		RankCount:   job.GetSpec().CountRanks(),
 		RanksPerVM:  job.GetSpec().GetVMSize(),
 		Priority:    job.GetSpec().GetPriority(),
-		Reason:      job.GetReason(),
+		Reason:      job.DescribeReason(),
 		Cause:       newCauseView(job.GetCause()),
 		Coordinator: job.GetCoordinator(),
 		SubmitTime:  formatTime(job.GetSubmitTime()),
@@ -158,9 +158,6 @@ func newJobView(job *gangpb.Job) jobView {
 		if sizes := job.GetProgress().GetRankMemoryMebibytes(); rank < len(sizes) {
 			v.Ranks[rank].MemoryBytes = uint64(sizes[rank]) << 20
 		}
-	}
-	if job.GetState() == gangpb.JobState_JOB_STATE_UPLOADING {
-		v.Reason = cmp.Or(v.Reason, "the input is being uploaded")
 	}
 	if job.GetState().IsFinal() {
 		v.ExitCode, v.HasUnfetchedOutput, v.IsResumable = new(getExitCode(job)), job.GetHasUnfetchedOutput() && !job.GetIsOutputLost(), job.GetIsResumable()
@@ -343,11 +340,7 @@ func listDependencies(spec *gangpb.JobSpec) []string {
 func addSpecFields(fields table, spec *gangpb.JobSpec) {
 	fields.addField("Name", spec.GetName())
 	for _, program := range spec.GetPrograms() {
-		words := append([]string{program.GetPath()}, program.GetArguments()[min(1, len(program.GetArguments())):]...)
-		if spec.GetSlurm() != nil {
-			words = []string{cmp.Or(spec.GetSlurm().GetCommand(), "sbatch")}
-		}
-		description := fmt.Sprintf("%d x %s", program.GetRankCount(), shellquote.Join(words...))
+		description := fmt.Sprintf("%d x %s", program.GetRankCount(), shellquote.Join(spec.ListCommandWords(program)...))
 		if directory := program.GetWorkingDirectory(); directory != "" {
 			description += " (in " + shellquote.Join(directory) + ")"
 		}

@@ -128,10 +128,7 @@ func formatExitCode(job *gangpb.JobSummary) string {
 
 // formatJobID returns NUMBER, or ARRAY_INDEX.
 func formatJobID(job *gangpb.JobSummary) string {
-	if array := job.GetSlurm().GetArray(); array != nil {
-		return formatNumber(array.GetJobNumber()) + "_" + formatNumber(array.GetIndex())
-	}
-	return formatNumber(job.GetNumber())
+	return job.GetSlurm().FormatJobID(job.GetNumber())
 }
 
 func formatNumber[T int | int32 | int64 | uint32 | uint64](number T) string {

@@ -48,6 +48,7 @@ func newMorningCluster() *fakeCluster {
 	}
 	addJob("resumed", gangpb.JobState_JOB_STATE_QUEUED, nil)
 	addJob("suspended", gangpb.JobState_JOB_STATE_SUSPENDED, nil)
+	c.jobs[len(c.jobs)-1].StartTime = timestamppb.New(now.Add(-time.Hour))
 	addJob("held", gangpb.JobState_JOB_STATE_RUNNING, &gangpb.JobProgress{Held: true})
 	c.events = append(c.events, &gangpb.Event{Time: timestamppb.New(now.Add(-20 * time.Minute)), Type: gangpb.EventJobResumed, Job: "resumed"})
 	for _, host := range c.hosts[:12] {
@@ -59,7 +60,7 @@ func newMorningCluster() *fakeCluster {
 func finishJob(job *gangpb.Job, start time.Time) {
 	job.State, job.Ranks, job.Progress = gangpb.JobState_JOB_STATE_SUCCEEDED, nil, nil
 	job.SubmitTime, job.StartTime, job.EndTime = timestamppb.New(start), timestamppb.New(start), timestamppb.New(start.Add(nightDuration))
-	job.Spec.Programs[0].Arguments = []string{"./ocean", "north sea.nml"}
+	job.Spec.Programs[0].Path, job.Spec.Programs[0].Arguments = "./ocean", []string{"./ocean", "north sea.nml"}
 	job.StepHistory = &gangpb.StepHistory{StartTime: job.StartTime, ColumnDuration: durationpb.New(nightDuration / 200)}
 	for index := range 200 {
 		job.StepHistory.StepSeconds = append(job.StepHistory.StepSeconds, 0.05+float32(index%37/36)/50)

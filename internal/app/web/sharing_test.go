@@ -12,7 +12,7 @@ import (
 
 func expectNoOverflow(t *testing.T, page *rod.Page, ids ...string) {
 	t.Helper()
-	for _, width := range []int{390, 800} {
+	for _, width := range []int{390, 800, 1280} {
 		page.MustSetViewport(width, 800, 1, false)
 		for _, id := range ids {
 			if excess := page.MustEval(`(id) => { const table = document.getElementById(id); return table.scrollWidth - table.clientWidth; }`, id).Int(); excess > 0 {

@@ -84,6 +84,8 @@ type usageView struct {
 
 type jobView struct {
 	ID                 string        `json:"id"`
+	Number             uint64        `json:"number"`
+	SlurmID            string        `json:"slurm_id"`
 	Name               string        `json:"name"`
 	Owner              string        `json:"owner"`
 	State              string        `json:"state"`
@@ -91,6 +93,8 @@ type jobView struct {
 	Mitigation         string        `json:"mitigation"`
 	IsBatch            bool          `json:"is_batch"`
 	StallSeconds       float64       `json:"stall_seconds"`
+	OutageSeconds      float64       `json:"outage_seconds"`
+	IsAwaitingRelease  bool          `json:"is_awaiting_release"`
 	MaxRankMemoryBytes uint64        `json:"max_rank_memory_bytes"`
 	IsHeld             bool          `json:"is_held"`
 	RankCount          int           `json:"rank_count"`
@@ -199,7 +203,10 @@ func describeOutput(job *gangpb.Job) string {
 }
 
 func describeState(job *gangpb.Job) string {
-	if job.GetStopRequest() != nil && !job.GetState().IsFinal() {
+	switch {
+	case job.GetProgress().GetOutage() != nil:
+		return "paused"
+	case job.GetStopRequest() != nil && !job.GetState().IsFinal():
 		return "ending"
 	}
 	return job.GetState().FormatName()
@@ -209,7 +216,10 @@ func describeReason(job *gangpb.Job) string {
 	if job.GetState().IsFinal() {
 		return job.GetReason()
 	}
-	return cmp.Or(job.GetStopRequest().GetReason(), job.GetReason())
+	if outage := job.GetProgress().GetOutage(); outage != nil {
+		return cmp.Or(job.GetReason(), outage.FormatCause())
+	}
+	return cmp.Or(job.GetStopRequest().GetReason(), job.DescribeReason())
 }
 
 // buildResumeCommand returns "" if the job cannot be resumed by itself.
@@ -218,7 +228,11 @@ func buildResumeCommand(job *gangpb.Job) string {
 	if !job.GetIsResumable() || kind == gangpb.CauseDependencyFailed {
 		return ""
 	}
-	return "gang resume " + job.GetId() + map[gangpb.CauseKind]string{gangpb.CauseTimeLimit: " --time-limit DURATION", gangpb.CauseMemoryLimit: " --memory-per-rank SIZE"}[kind]
+	command := "gang resume " + job.GetId()
+	if job.GetPreStallCheckpoint() != nil {
+		command += " --before-stall"
+	}
+	return command + map[gangpb.CauseKind]string{gangpb.CauseTimeLimit: " --time-limit DURATION", gangpb.CauseMemoryLimit: " --memory-per-rank SIZE"}[kind]
 }
 
 func listDependencies(spec *gangpb.JobSpec) []dependencyView {
@@ -234,6 +248,8 @@ func (s *server) newJobView(job *gangpb.Job) jobView {
 	eventCounts, requeueMilliseconds := s.events.summarizeJob(job.GetId())
 	return jobView{
 		ID: job.GetId(), Name: spec.GetName(), Owner: job.GetOwner().GetName(), State: describeState(job),
+		Number: job.GetNumber(), SlurmID: spec.GetSlurm().FormatJobID(job.GetNumber()),
+		OutageSeconds: progress.GetOutage().GetDuration().AsDuration().Seconds(), IsAwaitingRelease: job.IsAwaitingRelease(),
 		Reason: describeReason(job), StoppedSeconds: job.GetStoppedSeconds(), Mitigation: progress.GetMitigation(),
 		IsBatch: spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH, IsHeld: progress.GetHeld(),
 		StallSeconds: progress.GetStallDuration().AsDuration().Seconds(), MaxRankMemoryBytes: uint64(slices.Max(append([]uint32{0}, progress.GetRankMemoryMebibytes()...))) << 20,
@@ -311,7 +327,7 @@ func (s *server) getJob(ctx context.Context, query url.Values) (*jobDetailView, 
 		Events: s.events.listJobEvents(job.GetId()), OutputDirectory: job.GetSpec().GetOutputDirectory(),
 	}
 	for _, program := range job.GetSpec().GetPrograms() {
-		view.Commands = append(view.Commands, program.GetArguments())
+		view.Commands = append(view.Commands, job.GetSpec().ListCommandWords(program))
 	}
 	view.History, view.HistoryMilliseconds = listHistoryColumns(job.GetStepHistory())
 	for _, placement := range job.ListRankPlacements() {

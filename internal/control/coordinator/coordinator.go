@@ -176,6 +176,10 @@ func (c *Coordinator) GetProgress() *gangpb.JobProgress {
 	progress.WorkAtRisk = durationpb.New(c.getWorkAtRisk())
 	progress.Held, progress.IsEnding = c.isHeld(), c.ending.isPending()
 	progress.Incarnation, progress.Outage = c.job.Incarnation, c.describeOutage()
+	if progress.Outage != nil || c.stall.waitTime > max(minStallDuration, progress.StepTime.AsDuration()) {
+		// The detector keeps the time of the last steps while no rank completes one.
+		progress.StepTime, progress.QuietStepTime = nil, nil
+	}
 	c.addRankProgress(progress)
 	progress.TimeAccount = c.ledger.ComputeAccount()
 	return progress

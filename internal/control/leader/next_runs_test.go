@@ -34,6 +34,10 @@ func TestNextRunTakesTheNumberAndDependentsOfItsJob(t *testing.T) {
 	h.check(h.core.EndJob(first.GetCoordinator(), &gangpb.EndJobRequest{Job: getFence(first), Result: h.getJob(first.GetId()).GetStopRequest()}))
 	h.flush()
 	h.expectJob(first, "canceled", 1, "requeued")
+	h.expectRefusal(h.core.ResumeJob(admin, first.GetId()), codes.FailedPrecondition, "requeued as job "+second.GetId())
+	if h.getJob(first.GetId()).GetIsResumable() {
+		t.Error("the first run is resumable, expected no advice to resume it")
+	}
 	h.expectJob(second, "starting", 1, "")
 	h.expectJob(dependent, "queued", 0, "waiting for job "+second.GetId())
 	if summaries := h.core.ListJobSummaries(&gangpb.ListJobSummariesRequest{}); len(summaries) != 2 {

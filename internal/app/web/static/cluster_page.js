@@ -5,8 +5,8 @@ import {
 import { countNoun, formatBytes, formatCount, formatDuration, formatPercent, formatTime, sumBy } from "./format.js";
 import { hasScheduledDrain, HostMap, isUnheard } from "./hosts.js";
 import {
-  createEventTable, createJobLink, createStateBadge, describeIncidents, describeJob, formatElapsed, formatGoodput, formatPriority, getGoodput,
-  getTotalSeconds, listRiskSegments, listTimeShares,
+  createEventTable, createJobLink, createStateBadge, describeIncidents, describeJob, formatElapsed, formatGoodput, formatNumber, formatPriority,
+  getGoodput, getTotalSeconds, listRiskSegments, listTimeShares,
 } from "./jobs.js";
 import { UserCards } from "./users.js";
 
@@ -14,7 +14,7 @@ const maxJobRowCount = 200;
 const dayMilliseconds = 86400e3;
 const causes = ["productive", "checkpoint", "migration", "straggler", "directory", "hold", "outage", "stall", "unexplained", "rollback", "recovery"];
 
-const isQueued = (job) => job.state === "queued" || job.state === "uploading";
+const isQueued = (job) => job.state === "queued" || job.state === "uploading" || job.is_awaiting_release;
 const isActive = (job) => !job.end_milliseconds && !isQueued(job) && job.state !== "suspended";
 const hasFailed = (job) => job.state === "failed";
 const awaitsFetch = (job) => job.output.startsWith("not fetched");
@@ -64,7 +64,7 @@ function createTiles({ hosts, jobs, time_milliseconds: now }) {
   return [
     ...createNightTiles(jobs, now),
     createTile("Active jobs", formatCount(active.length), `${countNoun(sumBy(active, (job) => job.rank_count), "rank")}, ` +
-      `${jobs.filter(isQueued).length} queued, ${jobs.filter((job) => job.state === "suspended").length} suspended`),
+      `${jobs.filter(isQueued).length} queued, ${jobs.filter((job) => job.state === "suspended" && !isQueued(job)).length} suspended`),
     createTile("Hosts up", formatCount(up.length), `${hosts.length - up.length} down or suspected, ${up.filter((host) => /^drain/.test(host.state)).length} draining or drained` +
       (scheduledCount ? `, ${scheduledCount} with a drain scheduled` : "") +
       ["quarantined", "stopping"].map((state) => [up.filter((host) => host.state === state).length, state])
@@ -83,16 +83,21 @@ function describeProgress(job) {
   return job.work_at_risk_seconds ? createMeter(`${job.work_at_risk_seconds.toFixed(0)} s`, listRiskSegments(job)) : "–";
 }
 
+const createNumberedLink = (job) => createJobLink({ id: job.id, name: `${formatNumber(job)} ${job.name}` });
+
 function createJobTable({ jobs, time_milliseconds: now }) {
   const chainedIDs = new Set(jobs.flatMap((job) => job.after.flatMap(({ id }) => [id, job.id])));
   // A search covers all jobs, unless the user has chosen a selection.
   const isSelected = filter.text && filter.selection === jobSelections[0] ? () => true : filter.selection.matches;
-  const matches = (job) => isSelected(job, now, chainedIDs) && `${job.name} ${job.id} ${job.owner} ${job.state}`.toLowerCase().includes(filter.text);
+  // A number selects one job or array, not the IDs and names that contain its digits.
+  const hasNumber = (job) => [String(job.number), job.slurm_id, job.slurm_id.split("_")[0]].includes(filter.text);
+  const hasText = jobs.some(hasNumber) ? hasNumber : (job) => `${job.name} ${job.id} ${job.owner} ${job.state}`.toLowerCase().includes(filter.text);
+  const matches = (job) => isSelected(job, now, chainedIDs) && hasText(job);
   return createLimitedTable({
     headers: ["Job", "ID", "Owner", "State", "Ranks", "Elapsed", "Step", "At risk or ended", "Goodput", "Note"],
     items: jobs.filter(matches).sort(compareJobs), maxRowCount: maxJobRowCount, emptyText: "No jobs.", advice: "Search for the others.",
     createRow: (job) => [
-      createJobLink(job), job.id, job.owner, createStateBadge(job), formatCount(job.rank_count), formatElapsed(job, now),
+      createNumberedLink(job), job.id, job.owner, createStateBadge(job), formatCount(job.rank_count), formatElapsed(job, now),
       job.step_seconds ? formatDuration(job.step_seconds) : "–", describeProgress(job),
       getTotalSeconds(job) ? createMeter(formatGoodput(getGoodput(job)), listTimeShares(job)) : "–",
       [describeJob(job), describeIncidents([job]), job.output && `output ${job.output}`].filter(Boolean).join("; "),
@@ -106,8 +111,8 @@ function createQueueTable({ jobs, time_milliseconds: now }) {
     items: jobs.filter(isQueued).sort((a, b) => b.effective_priority - a.effective_priority || b.priority - a.priority),
     maxRowCount: maxJobRowCount, emptyText: "No job is waiting.", advice: "Search the jobs for the others.",
     createRow: (job) => [
-      createJobLink(job), job.id, job.owner, formatCount(job.rank_count), formatPriority(job), formatDuration(Math.max(0, now - job.wait_milliseconds) / 1000),
-      job.state === "uploading" ? "the input is being uploaded" : job.reason,
+      createNumberedLink(job), job.id, job.owner, formatCount(job.rank_count), formatPriority(job), formatDuration(Math.max(0, now - job.wait_milliseconds) / 1000),
+      job.reason,
     ],
   });
 }
@@ -126,7 +131,7 @@ export class ClusterPage {
     const changeFilter = (change) => { Object.assign(filter, change); this.update(this.#reply); };
     const controls = [
       createElement("div.legend", {}, ...causes.map((cause) => createLegendEntry(cause, cause))),
-      createSearchBox("Name, ID, owner or state", "Search jobs", (text) => changeFilter({ text }), filter.text),
+      createSearchBox("Name, number, ID, owner or state", "Search jobs", (text) => changeFilter({ text }), filter.text),
       createChoice(jobSelections, (selection) => changeFilter({ selection }), filter.selection),
     ];
     this.elements = [

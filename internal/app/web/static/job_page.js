@@ -5,8 +5,8 @@ import {
 } from "./elements.js";
 import { formatBytes, formatCount, formatDateTime, formatDuration, formatPercent, formatTime } from "./format.js";
 import {
-  createEventTable, createJobLink, describeIncidents, describeJob, eventColors, formatElapsed, formatGoodput, formatPriority, getDisplayedState, getGoodput,
-  getTotalSeconds, listRiskSegments, listTimeShares,
+  createEventTable, createJobLink, describeIncidents, describeJob, eventColors, formatElapsed, formatGoodput, formatNumber, formatPriority, getDisplayedState,
+  getGoodput, getTotalSeconds, listRiskSegments, listTimeShares,
 } from "./jobs.js";
 
 const minColumnCount = 60;
@@ -15,7 +15,8 @@ const minColumnCount = 60;
 const wholeLife = { label: "Whole job", milliseconds: 0 };
 const spans = [{ label: "6 min", milliseconds: 360e3 }, { label: "1 h", milliseconds: 3600e3 }, { label: "12 h", milliseconds: 43200e3 }, wholeLife];
 const fields = [{ label: "Time outside MPI", name: "compute" }, { label: "Waiting for a CPU", name: "delay" }];
-const eventSelections = [{ label: "Incidents", matches: (event) => event.type !== "checkpoint_committed" }, { label: "All", matches: () => true }];
+const routineEventTypes = ["checkpoint_committed", "output_published", "replica_repaired"];
+const eventSelections = [{ label: "Incidents", matches: (event) => !routineEventTypes.includes(event.type) }, { label: "All", matches: () => true }];
 
 const causeDescriptions = {
   productive: "Running, and not rolled back", checkpoint: "Paused or slowed by checkpoints", migration: "Paused or slowed by moves",
@@ -34,7 +35,7 @@ function createTiles({ job, rank_hosts: rankHosts, time_milliseconds: now }) {
   const liveTiles = [
     createTile("Step time", job.step_seconds ? formatDuration(job.step_seconds) : "–",
       job.quiet_step_seconds ? `${formatDuration(job.quiet_step_seconds)} without noise` : "–"),
-    createTile("Work at risk", ["running", "ending"].includes(job.state) && !job.is_batch ? formatDuration(job.work_at_risk_seconds) : "–",
+    createTile("Work at risk", ["running", "paused", "ending"].includes(job.state) ? formatDuration(job.work_at_risk_seconds) : "–",
       job.is_batch ? "no checkpoints" : `limit ${formatDuration(job.interval_seconds)}, ${checkpoint}`, listRiskSegments(job)),
   ];
   const finalTiles = [
@@ -45,7 +46,7 @@ function createTiles({ job, rank_hosts: rankHosts, time_milliseconds: now }) {
     createTile("State", getDisplayedState(job), `${formatElapsed(job, now)}, incarnation ${job.incarnation}`),
     createTile("Ranks", formatCount(job.rank_count), `${rankHosts.length ? `hosts: ${new Set(rankHosts).size}, ` : ""}owner: ${job.owner}`),
     ...(job.end_milliseconds ? finalTiles : liveTiles),
-    createTile("Goodput", formatGoodput(getGoodput(job)), `${formatDuration(getTotalSeconds(job) - job.productive_seconds)} lost`, listTimeShares(job)),
+    ...(getTotalSeconds(job) ? [createTile("Goodput", formatGoodput(getGoodput(job)), `${formatDuration(getTotalSeconds(job) - job.productive_seconds)} lost`, listTimeShares(job))] : []),
   ];
 }
 
@@ -59,6 +60,7 @@ function describePlacement(rankHosts) {
 function createDetails({ job, commands, rank_hosts: rankHosts, output_directory: outputDirectory }) {
   const times = [["submitted", job.submit_milliseconds], ["started", job.start_milliseconds], ["ended", job.end_milliseconds]];
   return createTable(["Field", "Value"], [
+    ["Number", formatNumber(job)],
     ["Command", (commands ?? []).map((words) => (words ?? []).map(quoteWord).join(" ")).join(" : ")],
     ["After", job.after.length && createElement("span", {}, ...job.after.flatMap((dependency) => [", ", createJobLink(dependency)]).slice(1))],
     ["Priority", (job.priority || job.effective_priority) && formatPriority(job)],
@@ -112,6 +114,7 @@ export class JobPage {
   #note = createElement("div.card", { id: "note" });
   #details = createElement("div.card.scroll", { id: "details" });
   #account = createElement("div.scroll", { id: "account" });
+  #accountCard = createCard("Where the time went", [], this.#account);
   #events = createElement("div.scroll", { id: "events" });
   #heatMap = new HeatMap("Heat map of ranks by time");
   #stepChart = new StepChart("Step time");
@@ -141,7 +144,7 @@ export class JobPage {
     ];
     this.elements = [
       this.#tiles, this.#note, this.#details, ...this.#chartCards,
-      createElement("div.columns", {}, createCard("Where the time went", [], this.#account), createCard("Events", eventControls, this.#events)),
+      createElement("div.columns", {}, this.#accountCard, createCard("Events", eventControls, this.#events)),
     ];
   }
 
@@ -162,6 +165,7 @@ export class JobPage {
     updateChildren(this.#tiles, createTiles(reply));
     updateChildren(this.#details, [createDetails(reply)]);
     updateChildren(this.#account, createAccount(reply.job));
+    this.#accountCard.hidden = !getTotalSeconds(reply.job);
     this.#showEvents();
     this.#drawCharts();
   }
@@ -174,7 +178,7 @@ export class JobPage {
 
   #drawCharts() {
     const { job, events, rank_hosts: rankHosts } = this.#reply;
-    const hasTimings = job.state === "running" || job.state === "recovering";
+    const hasTimings = ["running", "paused", "recovering"].includes(job.state);
     const showsWholeLife = this.#span === wholeLife || !hasTimings;
     this.#chartCards.forEach((card) => { card.hidden = job.is_batch || !job.start_milliseconds; });
     if (this.#chartCards[0].hidden) return;

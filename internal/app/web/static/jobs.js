@@ -5,7 +5,7 @@ import { countNoun, formatDuration, formatPercent, formatTime, sumBy } from "./f
 const maxEventRowCount = 1000;
 
 const stateColors = {
-  running: "productive", succeeded: "productive", starting: "checkpoint", recovering: "straggler", held: "straggler", stalled: "stall", failed: "rollback",
+  running: "productive", succeeded: "productive", starting: "checkpoint", recovering: "straggler", held: "straggler", paused: "outage", stalled: "stall", failed: "rollback",
 };
 
 export const eventColors = {
@@ -20,6 +20,9 @@ export const getDisplayedState = (job) => (job.is_held ? "held" : job.stall_seco
 export const createStateBadge = (job) => createBadge(getDisplayedState(job), stateColors[getDisplayedState(job)] ?? "hold");
 
 export const createJobLink = (job) => createElement("a", { href: `#job=${encodeURIComponent(job.id)}` }, job.name || job.id);
+
+// formatNumber has the job's number in gang jobs, and for a task of an array also its ID in squeue.
+export const formatNumber = (job) => (job.slurm_id === String(job.number) ? job.slurm_id : `${job.number} (${job.slurm_id})`);
 
 export const getTotalSeconds = (job) => job.productive_seconds + sumBy(job.losses, (loss) => loss.seconds);
 
@@ -46,6 +49,7 @@ export function formatElapsed(job, nowMilliseconds) {
 
 // describeJob returns why the job waits, is held or has failed, or else the latest remedy.
 export function describeJob(job) {
+  if (job.state === "paused") return `paused for ${formatDuration(job.outage_seconds)}: ${job.reason}`;
   if (job.is_held) return "held until a checkpoint is saved";
   if (job.stall_seconds) return `all ranks have waited in MPI calls for ${formatDuration(job.stall_seconds)}; see gang stack`;
   return job.reason || job.mitigation || (job.is_mitigation_off && !job.end_milliseconds ? "mitigation is off" : "");
