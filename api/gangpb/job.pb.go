@@ -2779,8 +2779,10 @@ type JobProgress struct {
 	RankMemoryMebibytes []uint32 `protobuf:"varint,296,rep,packed,name=rank_memory_mebibytes,json=rankMemoryMebibytes" json:"rank_memory_mebibytes,omitempty"`
 	// Set while cuts meet state that cannot be saved: the rank and the state.
 	UnsavableState string `protobuf:"bytes,490,opt,name=unsavable_state,json=unsavableState" json:"unsavable_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set from the freeze of a migration until its source has freed the slots.
+	IsSwitchingOver bool `protobuf:"varint,520,opt,name=is_switching_over,json=isSwitchingOver" json:"is_switching_over,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JobProgress) Reset() {
@@ -2895,6 +2897,13 @@ func (x *JobProgress) GetUnsavableState() string {
 		return x.UnsavableState
 	}
 	return ""
+}
+
+func (x *JobProgress) GetIsSwitchingOver() bool {
+	if x != nil {
+		return x.IsSwitchingOver
+	}
+	return false
 }
 
 // TimeAccount divides a job's time since its ranks first ran. Suspensions are not counted.
@@ -3431,7 +3440,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"7\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xbe\x04\n" +
+	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xeb\x04\n" +
 	"\vJobProgress\x126\n" +
 	"\tstep_time\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bstepTime\x12A\n" +
 	"\x0fquiet_step_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rquietStepTime\x12;\n" +
@@ -3448,7 +3457,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x06outage\x18\xa3\x02 \x01(\v2\x0f.gang.v1.OutageR\x06outage\x12A\n" +
 	"\x0estall_duration\x18\xa7\x02 \x01(\v2\x19.google.protobuf.DurationR\rstallDuration\x123\n" +
 	"\x15rank_memory_mebibytes\x18\xa8\x02 \x03(\rR\x13rankMemoryMebibytes\x12(\n" +
-	"\x0funsavable_state\x18\xea\x03 \x01(\tR\x0eunsavableState\"\xc2\x04\n" +
+	"\x0funsavable_state\x18\xea\x03 \x01(\tR\x0eunsavableState\x12+\n" +
+	"\x11is_switching_over\x18\x88\x04 \x01(\bR\x0fisSwitchingOver\"\xc2\x04\n" +
 	"\vTimeAccount\x12-\n" +
 	"\x12productive_seconds\x18\x01 \x01(\x01R\x11productiveSeconds\x12-\n" +
 	"\x12checkpoint_seconds\x18\x02 \x01(\x01R\x11checkpointSeconds\x12+\n" +
