@@ -38,8 +38,7 @@ type defect struct {
 var defects = []defect{
 	{"commit with one replica", []mutation.Substitution{
 		{File: "internal/host/worker/saver.go", Old: "write(ctx, replica.address)", New: `write(ctx, "")`},
-		{File: "internal/host/worker/saver.go", Old: "if replicaStoreID, err = image.Replicate(", New: "if generation.Incarnation > 0 { return nil }; if replicaStoreID, err = image.Replicate("},
-		{File: "internal/host/worker/saver.go", Old: "StoreId: replicaStoreID}},", New: "StoreId: replicaStoreID}}[:1+min(len(replicaStoreID), 1)],"},
+		{File: "internal/host/worker/saver.go", Old: `if request.replica.name != "" {`, New: `if request.replica.name != "" && request.generation.Incarnation == 0 {`},
 		{File: "internal/control/leader/commit.go", Old: "if len($hosts) < s.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < s.countRequiredCopies("},
 		{File: "internal/app/agent/agent_service.go", Old: "func (s *agentService) CopyImage(", New: "func (s *agentService) UnusedCopyImage("},
 	}, func(i *injection) {

@@ -25,6 +25,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/transport"
 	"github.com/gang-cluster/gang/internal/control/witness"
 	"github.com/gang-cluster/gang/internal/host/health"
+	"github.com/gang-cluster/gang/internal/host/machine"
 	"github.com/gang-cluster/gang/internal/host/rank"
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/host/zone"
@@ -187,16 +188,28 @@ func (a *agent) openZones() (err error) {
 	return nil
 }
 
-func (a *agent) openStore() (err error) {
+// computeOverlayMemory returns how much new data the host keeps in memory while its disk is faulty. The default staging memory leaves twice that much free.
+func (a *agent) computeOverlayMemory() (uint64, error) {
+	const minOverlayBytes, machineMemoryDivisor = 256 << 20, 16
+	machineBytes, err := machine.GetMemoryBytes()
+	return min(max(a.config.StagingMemoryBytes, minOverlayBytes), machineBytes/machineMemoryDivisor), err
+}
+
+func (a *agent) openStore() error {
+	overlayBytes, err := a.computeOverlayMemory()
+	if err != nil {
+		return err
+	}
 	a.pacer = pacing.NewPacer(pacing.Config{Dial: a.newDialer(probeProtocol, transport.NewTimestampedConn), MaxBytesPerSecond: selectMaxRate(a.ctx, a.config)})
 	a.onClose(a.pacer.Close)
 	a.store, err = store.Open(store.Config{
-		Directory: a.getPath(storeDirectoryName),
-		Dial:      a.newDialer(storeProtocol, transport.NewBulkConn),
-		Pacer:     a.pacer,
-		Address:   a.getAdvertisedAddress(a.mux.Addr()),
-		OnDamage:  a.reportDamage,
-		Logger:    a.config.Logger,
+		Directory:          a.getPath(storeDirectoryName),
+		Dial:               a.newDialer(storeProtocol, transport.NewBulkConn),
+		Pacer:              a.pacer,
+		Address:            a.getAdvertisedAddress(a.mux.Addr()),
+		OnDamage:           a.reportDamage,
+		OverlayMemoryBytes: overlayBytes,
+		Logger:             a.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -227,7 +240,7 @@ func (a *agent) openWorker() error {
 			HiddenPaths: a.config.HiddenPaths, CommandDirectory: filepath.Join(a.getPath(scratchDirectoryName), "commands"),
 			ConnectShared: a.connectShared, DialDirectory: a.dialDirectory, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 		}
-		ranks.VMDirectories.Path = filepath.Join(a.getPath(scratchDirectoryName), "vms")
+		ranks.VMDirectories.Path, ranks.VMDirectories.Disk = filepath.Join(a.getPath(scratchDirectoryName), "vms"), a.store.GetDisk()
 		a.onClose(ranks.Network.Close)
 		openGroup, a.health.sampler = ranks.OpenGroup, ranks.Network.NewPathSampler()
 	}

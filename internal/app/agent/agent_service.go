@@ -16,6 +16,7 @@ import (
 	"github.com/gang-cluster/gang/internal/control/coordinator"
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
@@ -132,7 +133,7 @@ func convertStoreError(err error) error {
 	switch {
 	case errors.Is(err, store.ErrLost):
 		return status.Error(codes.DataLoss, err.Error())
-	case errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrDiskFull):
+	case errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrDiskFull) || errors.Is(err, diskio.ErrAvoided):
 		return status.Error(codes.Unavailable, err.Error())
 	default:
 		return err

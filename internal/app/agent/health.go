@@ -16,7 +16,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/transport"
 	"github.com/gang-cluster/gang/internal/host/health"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
-	"github.com/gang-cluster/gang/internal/storage/store"
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 )
 
 const (
@@ -106,11 +106,11 @@ func (a *agent) runOnDisk(write func() error) error {
 	}
 	select {
 	case err := <-result:
-		if !health.IsDiskError(err) {
+		if !diskio.IsDiskError(err) {
 			return err
 		}
 		return status.Errorf(codes.Unavailable, "host %s: %v", a.config.Name, err)
 	case <-disk.Done():
-		return status.Errorf(codes.Unavailable, "host %s: %v", a.config.Name, store.ErrDiskAvoided)
+		return status.Errorf(codes.Unavailable, "host %s: %v", a.config.Name, diskio.ErrAvoided)
 	}
 }

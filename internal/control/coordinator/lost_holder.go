@@ -57,11 +57,12 @@ func (t *replicaTable) findLostHolder(answers results) *workerpb.Failure {
 	return nil
 }
 
-// recordHolders makes the entries name the stores that have confirmed the images of answer. A Redirect may have come too late.
-func (t *replicaTable) recordHolders(answer *workerpb.Result) (entries []*replica) {
+// recordHolders makes the entries name the stores that have confirmed the images in writer's answer. A Redirect may have come too late.
+func (t *replicaTable) recordHolders(writer string) (entries []*replica) {
+	answer := t.answers[writer]
 	record := func(entry *replica, image *gangpb.SavedImage) {
 		if holders := image.GetHolders(); len(holders) > 1 {
-			entry.writer, entry.host, entry.sizeBytes, entries = holders[0].Host, holders[1].Host, image.SizeBytes, append(entries, entry)
+			entry.writer, entry.host, entry.sizeBytes, entries = writer, holders[1].Host, image.SizeBytes, append(entries, entry)
 		}
 	}
 	for _, image := range answer.Images {
@@ -80,13 +81,11 @@ func (c *Coordinator) completeSave(owner protocol, current *step) {
 		table.answers[host] = current.results[index]
 	}
 	var answers results
-	for _, host := range slices.Sorted(maps.Keys(table.answers)) {
-		answers = append(answers, table.answers[host])
-	}
 	isLong := c.now.Sub(current.startTime) >= minCheckedSaveTime
 	var doubtful []*replica
-	for _, answer := range answers {
-		for _, entry := range table.recordHolders(answer) {
+	for _, writer := range slices.Sorted(maps.Keys(table.answers)) {
+		answers = append(answers, table.answers[writer])
+		for _, entry := range table.recordHolders(writer) {
 			if table.findLoss(entry.host) != nil || isLong && c.hosts[entry.host] == nil {
 				doubtful = append(doubtful, entry)
 			}
@@ -136,7 +135,8 @@ func (c *Coordinator) repeatOrEndSave(owner protocol, table *replicaTable, answe
 	}
 	save, hosts := proto.CloneOf(table.save), table.listHosts()
 	save.Plan = &gangpb.CheckpointPlan{RankReplicas: hosts[:len(hosts)-1], DirectoryReplica: hosts[len(hosts)-1], Addresses: map[string]*gangpb.HostAddress{}}
-	for _, host := range hosts {
+	save.Plan.Substitutes = table.substitutes
+	for _, host := range slices.AppendSeq(hosts, maps.Values(table.substitutes)) {
 		save.Plan.Addresses[host] = c.job.Addresses[host]
 	}
 	save.RankHosts = nil // Ranks may have left their writers.

@@ -75,6 +75,8 @@ type replicaTable struct {
 	// answers has the newest of each writer, after a step and its repetitionCount repetitions.
 	answers         map[string]*workerpb.Result
 	repetitionCount int
+	// substitutes is that of the plan.
+	substitutes map[string]string
 	// entries is by index.
 	entries []*replica
 	// reported holds, by writer, the entries of its newest report.
@@ -97,7 +99,7 @@ type replicaTable struct {
 func (c *Coordinator) newReplicaTable(plan *gangpb.CheckpointPlan, command *workerpb.Command) *replicaTable {
 	maps.Copy(c.job.Addresses, plan.Addresses)
 	table := &replicaTable{save: command.GetSave(), reported: map[string][]*replica{}, answers: map[string]*workerpb.Result{}}
-	table.targetRates, table.slowHosts = map[string]uint64{}, slices.Clone(plan.SlowHosts)
+	table.targetRates, table.slowHosts, table.substitutes = map[string]uint64{}, slices.Clone(plan.SlowHosts), plan.Substitutes
 	for index, host := range append(slices.Clip(plan.RankReplicas), plan.DirectoryReplica) {
 		writer := c.job.Coordinator
 		if index < len(plan.RankReplicas) {
@@ -200,6 +202,9 @@ func (c *Coordinator) reviewReplicas(owner protocol) {
 
 func (t *replicaTable) describeReplacement(entry *replica) *gangpb.ReplicaReplacement {
 	image := &gangpb.ReplicaReplacement{Writer: entry.writer, SizeBytes: entry.sizeBytes, ExcludedHosts: append(slices.Clone(entry.formerHosts), entry.host)}
+	if substitute := t.substitutes[entry.writer]; substitute != "" {
+		image.ExcludedHosts = append(image.ExcludedHosts, substitute)
+	}
 	if !t.isDirectory(entry) {
 		image.Rank = &entry.index
 	}

@@ -42,7 +42,11 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 	if len(request.GetReplacements()) > 0 && !isInput {
 		return c.replaceReplicas(j, request), nil
 	}
-	replicas, err := c.selectCutReplicas(j, sources, request.GetAvoidHosts(), request.GetCurrentReplicas())
+	var substitutes map[string]string
+	if !isInput {
+		substitutes = c.selectSubstitutes(j, sources, request.GetAvoidHosts())
+	}
+	replicas, err := c.selectCutReplicas(j, sources, request.GetAvoidHosts(), request.GetCurrentReplicas(), substitutes)
 	if err != nil {
 		return nil, err
 	}
@@ -59,12 +63,13 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		}
 		delay = c.reserveCut(j, slices.Concat(sources, replicas), request)
 	}
-	addresses := c.collectAddresses(sources, replicas)
+	addresses := c.collectAddresses(sources, replicas, slices.Collect(maps.Values(substitutes)))
 	return &gangpb.CheckpointPlan{
 		Delay:            durationpb.New(delay),
 		RankReplicas:     replicas[:len(replicas)-1],
 		DirectoryReplica: replicas[len(replicas)-1],
 		Addresses:        addresses,
+		Substitutes:      substitutes,
 		SlowHosts:        slices.DeleteFunc(c.listSlowHosts(), func(name string) bool { return addresses[name] == nil }),
 	}, nil
 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -37,12 +38,12 @@ func (c *Core) buildReplicaCluster() (cluster *scheduler.Cluster, avoidHosts []s
 
 // selectReplicas returns the second holder for each entry of sources.
 func (c *Core) selectReplicas(j *job, sources, avoidHosts []string) ([]string, error) {
-	return c.selectCutReplicas(j, sources, avoidHosts, nil)
+	return c.selectCutReplicas(j, sources, avoidHosts, nil, nil)
 }
 
 // selectCutReplicas is selectReplicas for a cut. currentReplicas is that of gangpb.PlanCheckpointRequest.
 // It selects a disk without room if no other has any, because the sizes are estimates, and the store refuses what does not fit.
-func (c *Core) selectCutReplicas(j *job, sources, avoidHosts, currentReplicas []string) ([]string, error) {
+func (c *Core) selectCutReplicas(j *job, sources, avoidHosts, currentReplicas []string, substitutes map[string]string) ([]string, error) {
 	cluster, unfitHosts := c.buildReplicaCluster()
 	c.releaseReplicaCharges(cluster, j)
 	avoidHosts = slices.Concat(avoidHosts, unfitHosts)
@@ -55,7 +56,7 @@ func (c *Core) selectCutReplicas(j *job, sources, avoidHosts, currentReplicas []
 		}
 		holders := listHolderHosts(image)
 		requests[index] = scheduler.ReplicaRequest{
-			SourceRack:     c.getRack(source),
+			SourceRack:     c.getRack(cmp.Or(substitutes[source], source)),
 			Size:           size,
 			Holders:        holders,
 			HeldBytes:      clampBytes(image.GetSizeBytes()),
@@ -63,11 +64,14 @@ func (c *Core) selectCutReplicas(j *job, sources, avoidHosts, currentReplicas []
 			AvoidHosts:     append(slices.Clip(avoidHosts), j.listUnreachablePeers(source)...),
 			PreferredHosts: holders,
 		}
+		if substitute := substitutes[source]; substitute != "" {
+			requests[index].ExcludedHosts = []string{source, substitute}
+		}
 		if len(j.replicas) == len(sources) {
 			requests[index].PreferredHosts = append(holders, j.replicas[index])
 		}
 		if len(currentReplicas) == len(sources) {
-			if h := c.hostsByName[currentReplicas[index]]; h != nil && !h.isUnresponsive() && h.name != source {
+			if h := c.hostsByName[currentReplicas[index]]; h != nil && !h.isUnresponsive() && !slices.Contains(requests[index].ExcludedHosts, h.name) {
 				requests[index].RequiredHost = h.name
 			}
 		}
@@ -81,6 +85,36 @@ func (c *Core) selectCutReplicas(j *job, sources, avoidHosts, currentReplicas []
 		replicas[index] = replica.Name
 	}
 	return replicas, nil
+}
+
+// selectSubstitutes returns gangpb.CheckpointPlan.Substitutes. A writer gets none unless two hosts with sound disks are up.
+func (c *Core) selectSubstitutes(j *job, sources, avoidHosts []string) map[string]string {
+	if c.findHostName(sources, (*host).avoidsDisk) == "" {
+		return nil
+	}
+	cluster, unfitHosts := c.buildReplicaCluster()
+	faultyHosts := c.listHostNames((*host).avoidsDisk)
+	if len(c.listHostNames(func(h *host) bool { return !h.isDown() && !h.avoidsDisk() })) < requiredCopyCount {
+		return nil
+	}
+	substitutes, sizes := map[string]string{}, j.listImageSizes()
+	for _, writer := range faultyHosts {
+		request := scheduler.ReplicaRequest{ExcludedHosts: faultyHosts, AvoidHosts: slices.Concat(avoidHosts, unfitHosts, j.listUnreachablePeers(writer))}
+		for index, source := range sources {
+			image := j.GetCheckpoint().GetDirectory()
+			if source != writer {
+				continue
+			} else if index < len(sizes) {
+				image, request.Size.Bytes = findImage(j.GetCheckpoint(), imageName(index)), request.Size.Bytes+sizes[index].Bytes
+			}
+			// An earlier substitute, or a repair of the faulty disk's copy, has most of the blocks.
+			request.PreferredHosts = append(request.PreferredHosts, listHolderHosts(image)...)
+		}
+		if slices.Contains(sources, writer) {
+			substitutes[writer] = cluster.SelectReplica(request).Name
+		}
+	}
+	return substitutes
 }
 
 // replaceReplicas answers the replacements of request, and charges the hosts that it returns.

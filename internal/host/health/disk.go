@@ -4,7 +4,6 @@ package health
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/cadence"
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 )
 
 const (
@@ -70,14 +70,9 @@ func (d *diskJudge) recordWait(counters deviceCounters, timeout time.Duration) {
 	}
 }
 
-// IsDiskError reports whether err shows a fault of the disk, which a full disk or a missing directory does not.
-func IsDiskError(err error) bool {
-	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EROFS) || errors.Is(err, unix.EUCLEAN) || errors.Is(err, unix.EBADMSG)
-}
-
 // recordResult takes the end of a probe of byteCount bytes.
 func (d *diskJudge) recordResult(byteCount int, err error) {
-	if !IsDiskError(err) {
+	if !diskio.IsDiskError(err) {
 		d.errorCount = 0
 		if byteCount == recoveryProbeBytes && d.getWaitTime().Seconds()*minBytesPerSecond <= recoveryProbeBytes {
 			d.fault = nil

@@ -125,7 +125,7 @@ func (j *job) runAction(ctx context.Context, action *sequencer.Action, current *
 		}
 	case sequencer.ReleaseOperation:
 		current.isCommitted = action.IsCommitted
-		j.releaseOperation(current)
+		current.release()
 	default:
 		return j.runStepAction(action, current)
 	}
@@ -147,7 +147,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.FinishCapture:
 		return j.finishCapture(current, action.IsAlone, result)
 	case sequencer.SaveImages:
-		return j.runDetachably(current, func() error { return j.saveImages(current, command, result) })
+		return j.saveImages(current, command, result)
 	case sequencer.ScanMemory:
 		if command.GetPresave().GetPrestages() {
 			return j.scanForPrestaging(current)
@@ -161,7 +161,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 		if command.GetPresave().Prestages {
 			return j.prestageMemory(current)
 		}
-		return j.runDetachably(current, func() error { return j.presaveImages(current, command, result) })
+		return j.presaveImages(current, command, result)
 	case sequencer.ProbeSource:
 		return j.probeSource(current, command.GetProbe(), result)
 	case sequencer.CopyMemory:

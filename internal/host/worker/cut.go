@@ -20,9 +20,6 @@ func (j *job) beginCapture(current *operation, step *workerpb.Freeze) error {
 	}
 	members := j.listMembers()
 	if current.isCut() {
-		if err := j.checkNoDetachedSave(); err != nil {
-			return err
-		}
 		if current.omitsRanks = step.OmitsRanks; current.omitsRanks {
 			return forEachMember(current.ctx, members, func(ctx context.Context, m *member) error { return m.flushFiles(ctx) })
 		}

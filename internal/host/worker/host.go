@@ -12,6 +12,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -28,6 +29,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 	"github.com/gang-cluster/gang/internal/protocol/streamcheck"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/joblog"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
@@ -228,7 +230,8 @@ func (h *Host) Execute(ctx context.Context, command *workerpb.Command) (*workerp
 func (c *Config) describeFailure(err error) *workerpb.Failure {
 	failure := stepfailure.Classify(err, workerpb.Transient)
 	if failure.Host == "" && failure.Kind != workerpb.Fatal {
-		return stepfailure.NewForHost(failure.Kind, c.Name, err)
+		failure = stepfailure.NewForHost(failure.Kind, c.Name, err)
+		failure.IsDiskAvoided = errors.Is(err, diskio.ErrAvoided)
 	}
 	return failure
 }

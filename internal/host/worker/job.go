@@ -71,7 +71,6 @@ type job struct {
 	sampling    timedcall.Call[*workerpb.Report]
 	hostFiles   hostfile.Set
 	volumeLinks volumeLinks
-	rescue      rescueState
 	// replicas is that of the newest Save or Presave step, or nil.
 	replicas atomic.Pointer[replicaTable]
 	// outsideWrites closes when the ranks are killed.
@@ -107,7 +106,6 @@ func newJob(config *Config, id string, incarnation uint64) *job {
 		sequencer: sequencer.New(config.Name, incarnation), answers: map[*sequencer.Step]chan struct{}{},
 		operations: map[uint64]*operation{}, members: map[int]*member{},
 	}
-	j.rescue.requested, j.rescue.markRequested = context.WithCancel(context.Background())
 	j.tickTimer = time.AfterFunc(math.MaxInt64, func() { j.apply(j.sequencer.Tick) })
 	return j
 }
@@ -139,7 +137,7 @@ func (j *job) releaseResources() {
 	}
 	j.closeShared()
 	j.hostFiles.Close()
-	if err := os.RemoveAll(j.directory); err != nil {
+	if err := j.config.Store.GetDisk().RunCleanup(func() error { return os.RemoveAll(j.directory) }); err != nil {
 		j.logger.Warn("cannot remove scratch files", "error", err)
 	}
 }

@@ -40,8 +40,6 @@ type operation struct {
 	// rescueStore is set on the source of a rescue.
 	rescueStore        *store.Store
 	releaseRescueStore func()
-	// detachedSave is closed at the end of a save that runDetachably has left running.
-	detachedSave <-chan struct{}
 	// volumeSnapshot is nil unless a cut has captured files on this host, which then had volumeRanks.
 	volumeSnapshot *fsvolume.Snapshot
 	volumeRanks    []int

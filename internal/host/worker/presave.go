@@ -46,9 +46,6 @@ func (s StagingMemory) mayOverflow() bool { return s.Demand >= s.Capacity+minPre
 // scanForPresave selects what can be saved while the ranks run, if a cut would overflow staging memory.
 // A rank that cannot be scanned is left to the cut.
 func (j *job) scanForPresave(current *operation) error {
-	if err := j.checkNoDetachedSave(); err != nil {
-		return err
-	}
 	members := j.listMembers()
 	if !current.isObserved {
 		current.releaseSeries()
@@ -106,7 +103,7 @@ func (j *job) computeSweepDeadline(divisor time.Duration) time.Time {
 func (j *job) presaveImages(current *operation, command *workerpb.Command, result *workerpb.Result) error {
 	step := command.GetPresave()
 	saver := j.newSaver(current, command.Sequence, step.Plan, step.ReplicaTimeout.AsDuration(), result)
-	saver.pin = j.config.pinProvisionally
+	saver.isProvisional = true
 	spareBytes := j.measureSpareBytes(current, step.Plan)
 	for index, series := range current.series {
 		if scanned, ok := series.images.snapshot.(ScannedSnapshot); ok {

@@ -39,9 +39,6 @@ func (j *job) listPrestagedMembers() []*member {
 // scanForPrestaging runs twice, around an observation. Both are skipped after the first scan if earlier captures have already told
 // the memory that keeps changing from the rest. A rank that cannot be scanned is left to the cut.
 func (j *job) scanForPrestaging(current *operation) error {
-	if err := j.checkNoDetachedSave(); err != nil || current.hasFinalScan {
-		return err
-	}
 	members := j.listPrestagedMembers()
 	current.beginCheckpointSeries(members)
 	current.hasFinalScan = true

@@ -2,10 +2,9 @@ package worker
 
 import (
 	"context"
-	"fmt"
-	"sync/atomic"
 
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/fsvolume"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
@@ -22,21 +21,22 @@ type Rescuable interface {
 	ForkEmptyBase()
 }
 
-// rescueState is what a job needs to rescue ranks beside a save that hangs.
-type rescueState struct {
-	// requested is done once a rescue has been asked for.
-	requested     context.Context
-	markRequested context.CancelFunc
-	// detachedCount counts the saves that go on after their operation's end.
-	detachedCount atomic.Int32
-}
-
 // beginRescue makes a new migration a rescue if the disk is avoided.
 func (j *job) beginRescue(current *operation) (err error) {
 	if j.config.Store.WatchDisk().Err() != nil && j.group != nil {
-		current.rescueStore, current.releaseRescueStore, err = j.config.Store.OpenInMemory(max(j.group.GetStagingMemory().Capacity, minRescueBytes))
+		current.rescueStore, current.releaseRescueStore, err = j.config.Store.OpenInMemory(j.getRescueBytes())
 	}
 	return err
+}
+
+func (j *job) getRescueBytes() uint64 {
+	return max(j.group.GetStagingMemory().Capacity, minRescueBytes)
+}
+
+// copiesVolume reports whether a migration copies the whole volume to its store in memory, which needs no earlier image. A larger
+// volume moves as in any other migration, and the host's store retains its changes.
+func (j *job) copiesVolume(current *operation) bool {
+	return current.rescueStore != nil && j.volume.MeasureObjects() <= j.getRescueBytes()/2
 }
 
 // getMigrationStore returns the store to which the source of a migration writes.
@@ -74,56 +74,13 @@ func (j *job) copyVolume(ctx context.Context, current *operation, snapshot *fsvo
 // waitForAnswer returns an error instead if ranks are arriving on a faulty disk. They can go elsewhere.
 func (j *job) waitForAnswer(command *workerpb.Command, answered <-chan struct{}) error {
 	var isDiskAvoided <-chan struct{}
-	if disk := j.config.Store.WatchDisk(); command.GetReceive() != nil {
-		isDiskAvoided = disk.Done()
-	} else if command.GetScan() != nil && disk.Err() != nil {
-		j.rescue.markRequested()
+	if command.GetReceive() != nil {
+		isDiskAvoided = j.config.Store.WatchDisk().Done()
 	}
 	select {
 	case <-answered:
 		return nil
 	case <-isDiskAvoided:
-		return store.ErrDiskAvoided
+		return diskio.ErrAvoided
 	}
-}
-
-// runDetachably returns the result of save, or an error as soon as a rescue needs the host. save may hang on the disk,
-// and would keep its cut open and every later operation waiting. It then goes on, and so does the release of current.
-func (j *job) runDetachably(current *operation, save func() error) error {
-	var err error
-	ended := make(chan struct{})
-	j.actions.Go(func() {
-		defer close(ended)
-		err = save()
-	})
-	for _, getCondition := range []func() context.Context{func() context.Context { return j.rescue.requested }, j.config.Store.WatchDisk} {
-		select {
-		case <-ended:
-			return err
-		case <-getCondition().Done():
-		}
-	}
-	current.detachedSave = ended
-	j.rescue.detachedCount.Add(1)
-	return store.ErrDiskAvoided
-}
-
-func (j *job) releaseOperation(current *operation) {
-	if current.detachedSave == nil {
-		current.release()
-		return
-	}
-	j.actions.Go(func() {
-		<-current.detachedSave
-		current.release()
-		j.rescue.detachedCount.Add(-1)
-	})
-}
-
-// checkNoDetachedSave returns an error while a cut could not use the series of the ranks.
-func (j *job) checkNoDetachedSave() error {
-	if j.rescue.detachedCount.Load() > 0 {
-		return fmt.Errorf("an earlier save has not ended: %w", store.ErrDiskAvoided)
-	}
-	return nil
 }

@@ -11,10 +11,11 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
-// saver stores the images of one cut here and on their replica hosts. Only a fault of this host fails it.
+// saver stores the images of one cut here and on their replica hosts. Only a fault of this host or of its substitute fails it.
 type saver struct {
 	job      *job
 	current  *operation
@@ -26,8 +27,9 @@ type saver struct {
 	replicaTimeout time.Duration
 	// keepsImages is set if the step may be repeated with other replica hosts.
 	keepsImages bool
-	// pin is Config.pinOnTwoHosts, except in a presave.
-	pin func(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error)
+	// isProvisional and substitute are those of each pinRequest.
+	isProvisional bool
+	substitute    replicaHost
 }
 
 // maxConcurrentImageCount bounds the images of one job that a host saves at once. Each has its own connections and pings.
@@ -35,7 +37,10 @@ const maxConcurrentImageCount = 24
 
 // newSaver takes the sequence of the step's command.
 func (j *job) newSaver(current *operation, sequence uint64, plan *gangpb.CheckpointPlan, replicaTimeout time.Duration, result *workerpb.Result) *saver {
-	s := &saver{job: j, current: current, replicaTimeout: replicaTimeout, result: result, pin: j.config.pinOnTwoHosts}
+	s := &saver{job: j, current: current, replicaTimeout: replicaTimeout, result: result}
+	if name := plan.GetSubstitutes()[j.config.Name]; name != "" {
+		s.substitute = replicaHost{name, plan.Addresses[name].GetControl()}
+	}
 	s.tasks, s.ctx = errgroup.WithContext(current.ctx)
 	s.tasks.SetLimit(maxConcurrentImageCount)
 	s.replicas = &replicaTable{ctx: s.ctx, plan: plan, operation: current.number, sequence: sequence, choices: map[int]*replicaChoice{}}
@@ -125,7 +130,7 @@ func (s *saver) saveImage(name string, index int, images *imageSeries, write wri
 	s.replicas.setPending(index, images, size)
 	generation := store.Generation{Incarnation: s.job.incarnation, Operation: s.current.number}
 	for {
-		saved, err := s.pin(replica.ctx, image, generation, replica.name, replica.address)
+		saved, err := s.job.config.pinOnTwoHosts(replica.ctx, image, pinRequest{generation, s.isProvisional, s.substitute, replica.replicaHost})
 		if err == nil {
 			s.current.update(func() {
 				s.result.StoredBytes += storedBytes
@@ -133,7 +138,7 @@ func (s *saver) saveImage(name string, index int, images *imageSeries, write wri
 			})
 			return nil
 		}
-		if _, isReplicaFault := errors.AsType[*workerpb.Failure](err); isReplicaFault {
+		if failure, isRemote := errors.AsType[*workerpb.Failure](err); isRemote && failure.Host == replica.name {
 			s.reportFailure(name, replica, err)
 		} else if replica.ctx.Err() == nil {
 			return err
@@ -180,7 +185,7 @@ func classifyStoreError(err error) error {
 func (h *Host) PinOnTwoHosts(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
 	ctx, stopWatching := h.config.watchReplica(ctx, replica, replicaAddress, 0)
 	defer stopWatching()
-	saved, err := h.config.pinOnTwoHosts(ctx, image, generation, replica, replicaAddress)
+	saved, err := h.config.pinOnTwoHosts(ctx, image, pinRequest{generation: generation, replica: replicaHost{replica, replicaAddress}})
 	return saved, getCause(ctx, err)
 }
 
@@ -191,48 +196,67 @@ func (c *Config) watchReplica(ctx context.Context, replica, address string, time
 	return c.watchPeer(ctx, replica, address, timeout)
 }
 
-func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
-	// The ID is read first, so that a wipe after the pin cannot make the empty store a holder.
-	storeID := c.Store.GetID()
-	if replica == "" {
-		holders := []*gangpb.Holder{{Host: c.Name, StoreId: storeID}}
-		return &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes(), Holders: holders}, image.Pin(ctx, generation)
-	}
-	var replicaStoreID string
+// pinRequest says how and where an image is pinned.
+type pinRequest struct {
+	generation store.Generation
+	// isProvisional is set for an image that is only the base of the cut's.
+	isProvisional bool
+	// substitute, unless it is zero, holds the first copy in place of this host.
+	substitute, replica replicaHost
+}
+
+func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, request pinRequest) (*gangpb.SavedImage, error) {
+	var first, second *gangpb.Holder
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return image.Pin(ctx, generation) })
 	tasks.Go(func() (err error) {
-		if replicaStoreID, err = image.Replicate(ctx, replicaAddress, generation); err != nil {
-			return c.describeReplicaFailure(replica, err)
-		}
-		return nil
+		first, err = c.pinFirstCopy(ctx, image, request)
+		return err
 	})
+	if request.replica.name != "" {
+		tasks.Go(func() (err error) {
+			second, err = c.pinOnHost(ctx, image, request, request.replica)
+			return err
+		})
+	}
 	if err := tasks.Wait(); err != nil {
 		return nil, err
 	}
-	return &gangpb.SavedImage{
-		Reference: image.GetReference(),
-		SizeBytes: image.GetSizeBytes(),
-		Holders:   []*gangpb.Holder{{Host: c.Name, StoreId: storeID}, {Host: replica, StoreId: replicaStoreID}},
-	}, nil
+	saved := &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes(), Holders: []*gangpb.Holder{first}}
+	if second != nil {
+		saved.Holders = append(saved.Holders, second)
+	}
+	return saved, nil
 }
 
-// pinProvisionally is pinOnTwoHosts for an image that is only the base of the cut's. It returns no description.
-func (c *Config) pinProvisionally(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return image.PinProvisionally(ctx, generation) })
-	if replica != "" {
-		tasks.Go(func() error {
-			return c.describeReplicaFailure(replica, image.ReplicateProvisionally(ctx, replicaAddress, generation))
-		})
+func (c *Config) pinFirstCopy(ctx context.Context, image *store.Image, request pinRequest) (*gangpb.Holder, error) {
+	if substitute := request.substitute; substitute.name != "" {
+		ctx, stopWatching := c.watchReplica(ctx, substitute.name, substitute.address, 0)
+		defer stopWatching()
+		holder, err := c.pinOnHost(ctx, image, request, substitute)
+		return holder, getCause(ctx, err)
 	}
-	return nil, tasks.Wait()
+	// The ID is read first, so that a wipe after the pin cannot make the empty store a holder.
+	holder := &gangpb.Holder{Host: c.Name, StoreId: c.Store.GetID()}
+	if request.isProvisional {
+		return holder, image.PinProvisionally(ctx, request.generation)
+	}
+	return holder, image.Pin(ctx, request.generation)
+}
+
+// pinOnHost returns a holder without a store ID if the request is provisional.
+func (c *Config) pinOnHost(ctx context.Context, image *store.Image, request pinRequest, host replicaHost) (holder *gangpb.Holder, err error) {
+	if holder = (&gangpb.Holder{Host: host.name}); request.isProvisional {
+		err = image.ReplicateProvisionally(ctx, host.address, request.generation)
+	} else {
+		holder.StoreId, err = image.Replicate(ctx, host.address, request.generation)
+	}
+	return holder, c.describeReplicaFailure(host.name, err)
 }
 
 // describeReplicaFailure classifies err, which store.Image.Replicate returned for the host replica. The result is a
-// *workerpb.Failure, unless err is nil or this host has lost a block.
+// *workerpb.Failure, unless err is nil or this host cannot read a block.
 func (c *Config) describeReplicaFailure(replica string, err error) error {
-	if err == nil || errors.Is(err, store.ErrLost) {
+	if err == nil || errors.Is(err, store.ErrLost) || errors.Is(err, diskio.ErrAvoided) {
 		return err
 	}
 	isDiskFault := errors.Is(err, store.ErrDiskFull) || errors.Is(err, store.ErrRemoteFailure)

@@ -88,6 +88,7 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		EarlierPublication: getEarlierPublication(description),
 		UnlistedPaths:      ListUnlistedPaths(description.Spec),
 		ScratchDirectory:   filepath.Join(j.directory, "files"),
+		Disk:               j.config.Store.GetDisk(),
 		AdmitWrite:         j.newDiskGuard(description.Spec),
 		Logger:             j.logger,
 		OnFailure:          func(err error) { j.recordDirectoryFailure(description, err) },
@@ -122,7 +123,7 @@ func (j *job) openLog(ctx context.Context, shared *sharedState, description *gan
 		}
 	}
 	shared.exchange = pmi.NewExchange(len(description.ListRankPlacements()), exchangeState)
-	shared.log, err = joblog.Open(ctx, filepath.Join(j.directory, "log"), image)
+	shared.log, err = joblog.Open(ctx, j.config.Store.GetDisk(), filepath.Join(j.directory, "log"), image)
 	if err == nil {
 		shared.log.SetDamageHandler(j.recordFailure)
 		shared.log.CopyToFiles(shared.files, description.Spec.GetLogFiles())

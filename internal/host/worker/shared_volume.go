@@ -39,6 +39,7 @@ type volume struct {
 func (j *job) newVolume(description *gangpb.Job) *volume {
 	return &volume{pinned: map[uint64]*workerpb.VolumeCopies{}, Volume: fsvolume.New(fsvolume.Config{
 		ScratchDirectory: filepath.Join(j.directory, "volume"),
+		Disk:             j.config.Store.GetDisk(),
 		AdmitWrite:       j.newDiskGuard(description.Spec),
 		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
 		OnFatal:          j.recordFatalFailure,
@@ -227,7 +228,8 @@ func (s *saver) startVolume() {
 
 // exportVolume adds the volume to the image of one moving rank, if no rank stays on this host.
 func (j *job) exportVolume(current *operation, isFinal bool, result *workerpb.Result) error {
-	if len(current.series) == 0 || len(current.series) < len(j.listMembers()) || current.rescueStore != nil && !isFinal {
+	isCopied := j.copiesVolume(current)
+	if len(current.series) == 0 || len(current.series) < len(j.listMembers()) || isCopied && !isFinal {
 		return nil
 	}
 	snapshot, err := j.volume.Snapshot()
@@ -240,7 +242,7 @@ func (j *job) exportVolume(current *operation, isFinal bool, result *workerpb.Re
 	}
 	var image *store.Image
 	var storedBytes uint64
-	if current.rescueStore != nil {
+	if isCopied {
 		image, storedBytes, err = j.copyVolume(current.ctx, current, snapshot, images.streamTo)
 	} else {
 		image, storedBytes, err = writeVolume(current.ctx, images, snapshot, j.volume.recordImage)
@@ -257,7 +259,7 @@ func (j *job) exportVolume(current *operation, isFinal bool, result *workerpb.Re
 	defer j.volume.mu.Unlock()
 	result.StoredBytes += storedBytes
 	result.Images[index].Volume = &workerpb.MovingVolume{Reference: image.GetReference()}
-	if current.rescueStore == nil {
+	if !isCopied {
 		result.Images[index].Volume.Committed = j.volume.committed
 	}
 	return nil

@@ -35,7 +35,7 @@ func (j *job) presaveVolume(files *volume) {
 		files.mu.Lock()
 		target := files.presaveTarget
 		files.mu.Unlock()
-		if target == nil || j.hasOpenOperation() || !files.HasNewOutput(minVolumePresaveBytes) {
+		if target == nil || j.config.Store.GetDisk().IsAvoided() || j.hasOpenOperation() || !files.HasNewOutput(minVolumePresaveBytes) {
 			continue
 		}
 		if err := j.writePresave(files, *target); err != nil {
@@ -68,6 +68,6 @@ func (j *job) writePresave(files *volume, target presaveTarget) error {
 	defer image.Close()
 	ctx, cancel := context.WithTimeout(ctx, volumePresaveTimeout)
 	defer cancel()
-	_, err = j.config.pinOnTwoHosts(ctx, image, target.generation, target.replica, target.replicaAddress)
+	_, err = j.config.pinOnTwoHosts(ctx, image, pinRequest{generation: target.generation, replica: replicaHost{target.replica, target.replicaAddress}})
 	return err
 }

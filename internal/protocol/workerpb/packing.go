@@ -111,6 +111,9 @@ func newSavePacker(command *Command, save *Save) func(string) *Command {
 		}
 		addAddress(host)
 		addAddress(plan.GetDirectoryReplica())
+		for _, substitute := range plan.GetSubstitutes() {
+			addAddress(substitute)
+		}
 		packed.Step, packed.Packed = &Command_Save{Save: own}, &PackedFields{RankCount: uint32(len(plan.GetRankReplicas())), Replicas: map[uint32]string{}}
 		for _, rank := range ranksByHost[host] {
 			packed.Packed.Replicas[rank] = plan.GetRankReplicas()[rank]

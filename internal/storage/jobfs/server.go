@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
@@ -39,6 +40,8 @@ type ServerConfig struct {
 	UnlistedPaths []string
 	// ScratchDirectory holds the server's writes since the last accepted snapshot, in an unlinked file.
 	ScratchDirectory string
+	// Disk, if set, is that of ScratchDirectory.
+	Disk *diskio.Disk
 	// PublishedPaths call for a cut when they change. TracksCloses lets WaitForPublication work without any.
 	PublishedPaths PublishedPaths
 	TracksCloses   bool
@@ -135,7 +138,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 			s.addInheritedOpen(loaded.Inodes[record.Attributes.Inode], rank)
 		}
 	}
-	scratch, err := blockmap.NewScratch(config.ScratchDirectory)
+	scratch, err := blockmap.NewScratch(config.Disk, config.ScratchDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("start job directory server: %w", err)
 	}

@@ -32,7 +32,8 @@ func (a Archive) Add(jobID string, log *Log) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	log.onCommit.Store(new(func() { _ = a.Remove(jobID) })) // The job's removal tries again.
+	removeEntry := func() error { return a.Remove(jobID) }
+	log.onCommit.Store(new(func() { _ = log.disk.RunCleanup(removeEntry) })) // The job's removal tries again.
 	return os.Link(log.records.file.Name(), filepath.Join(directory, recordsFileName))
 }
 

@@ -45,9 +45,9 @@ func runHeldActions(directory string, actions []string) (err error) {
 	followResult := make(chan error, 1)
 	startIncarnation := func() {
 		if current, accepted = committed, nil; current.image == nil {
-			log, err = Open(ctx, directory, nil)
+			log, err = Open(ctx, nil, directory, nil)
 		} else {
-			log, err = Open(ctx, directory, current.image)
+			log, err = Open(ctx, nil, directory, current.image)
 		}
 		printer.Rewind()
 		buffer = NewCommitBuffer(heldStreams, printer.Print)

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/joblog/joblogpb"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -49,6 +50,7 @@ type tail struct {
 
 // Log holds the standard streams of one incarnation. It is safe for concurrent use.
 type Log struct {
+	disk       *diskio.Disk
 	admitStdin diskspace.AdmitFunc
 
 	records *spool
@@ -72,9 +74,9 @@ type Log struct {
 	changed chan struct{}
 }
 
-// Open starts a log whose new data goes to files in directory. It continues from image, which must
+// Open starts a log whose new data goes to files in directory, which is on disk. It continues from image, which must
 // stay readable until Close, or is empty if image is nil.
-func Open(ctx context.Context, directory string, image sparse.Reader) (*Log, error) {
+func Open(ctx context.Context, disk *diskio.Disk, directory string, image sparse.Reader) (*Log, error) {
 	state := &joblogpb.State{}
 	if image != nil {
 		if err := sparse.ReadMessage(ctx, image, stateRegion, formatVersion, state); err != nil {
@@ -84,15 +86,16 @@ func Open(ctx context.Context, directory string, image sparse.Reader) (*Log, err
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	records, err := openSpool(filepath.Join(directory, recordsFileName), image, recordsRegion, state.RecordsSize)
+	records, err := openSpool(disk, filepath.Join(directory, recordsFileName), image, recordsRegion, state.RecordsSize)
 	if err != nil {
 		return nil, err
 	}
-	stdin, err := openSpool(filepath.Join(directory, stdinFileName), image, stdinRegion, state.StdinSize)
+	stdin, err := openSpool(disk, filepath.Join(directory, stdinFileName), image, stdinRegion, state.StdinSize)
 	if err != nil {
 		return nil, errors.Join(err, records.file.Close())
 	}
 	log := &Log{
+		disk:       disk,
 		admitStdin: diskspace.NewGuard(directory, diskspace.MPI),
 		records:    records, stdin: stdin, tails: map[streamKey]tail{},
 		publishedSize: state.RecordsSize, stdinEnded: state.StdinEnded, fileInodes: state.FileInodes, changed: make(chan struct{}),

@@ -41,7 +41,7 @@ func TestOutputSurvivesRollbacks(t *testing.T) {
 		}
 		var live, saved bytes.Buffer
 		printer := NewPrinter(PrinterConfig{Stdout: &live, OnDivergence: func(int) { t.Error("divergence reported for an identical replay") }})
-		log, err := Open(ctx, directory, nil)
+		log, err := Open(ctx, nil, directory, nil)
 		check(err)
 		var image *sparsetest.Image
 		offset, savedOffset := 0, 0
@@ -63,7 +63,7 @@ func TestOutputSurvivesRollbacks(t *testing.T) {
 				saveLog()
 			case 5:
 				check(log.Close())
-				log, err = Open(ctx, directory, image)
+				log, err = Open(ctx, nil, directory, image)
 				check(err)
 				offset = savedOffset
 			}
@@ -81,7 +81,7 @@ func TestOutputSurvivesRollbacks(t *testing.T) {
 }
 
 func openEmptyLog(t *testing.T) *Log {
-	log, err := Open(t.Context(), t.TempDir(), nil)
+	log, err := Open(t.Context(), nil, t.TempDir(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -21,7 +22,7 @@ type spool struct {
 	base     sparse.Reader
 	region   sparse.Extent
 	baseSize uint64
-	file     *os.File
+	file     *diskio.File
 	// size and savedSize are guarded by Log.mu. savedSize is the size in the newest accepted image.
 	size      uint64
 	savedSize uint64
@@ -34,8 +35,8 @@ type spool struct {
 	lastPage  []byte
 }
 
-func openSpool(path string, base sparse.Reader, region sparse.Extent, baseSize uint64) (*spool, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+func openSpool(disk *diskio.Disk, path string, base sparse.Reader, region sparse.Extent, baseSize uint64) (*spool, error) {
+	file, err := disk.CreateFile(path, func() (*os.File, error) { return os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600) })
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestDamagedSpoolIsNotSaved(t *testing.T) {
-	log, err := Open(t.Context(), t.TempDir(), nil)
+	log, err := Open(t.Context(), nil, t.TempDir(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -114,7 +114,9 @@ func (a *appender) flushLocked(ctx context.Context) error {
 		if a.streamAddress != "" && a.streamContext.Err() == nil {
 			stream.Go(func() { a.streamBatch(transfer, runs, data) })
 		}
-		return a.lineage.writeSegments(runs, data, a.streamAddress != "" && transfer.GetClass() == pacing.Save)
+		return a.lineage.writeOrRetain(runs, data, func() error {
+			return a.lineage.writeSegments(runs, data, a.streamAddress != "" && transfer.GetClass() == pacing.Save)
+		})
 	})
 	if err != nil {
 		batchBuffers.Put(buffer)
@@ -155,6 +157,10 @@ func (a *appender) release(isAborted bool) {
 	l.appendAddress = address{a.batch.segmentID, a.batch.getEndPage()}
 	if isAborted {
 		l.recordGarbageLocked()
+		if overlay := l.overlays[a.start.segmentID]; overlay != nil {
+			appended := pageRun{a.start, a.batch.getEndPage() - a.start.page}
+			overlay.DiscardRange(appended.getOffset(), appended.getLength())
+		}
 	}
 }
 

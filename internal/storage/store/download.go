@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/internal/base/retry"
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 )
 
@@ -123,10 +124,17 @@ const (
 // A faulty disk is tried last.
 func (i *Image) readBlocks(ctx context.Context, blocks []block, data []byte, policy keepPolicy) error {
 	l := i.lineage
-	if policy == keepIfPossible && l.store.WatchDisk().Err() != nil && i.readSources(ctx, blocks, data) == nil {
+	prefersSources := policy == keepIfPossible && l.store.disk.IsAvoided() && l.findOverlay(pageRun{blocks[0].address, 1}) == nil
+	if prefersSources && i.readSources(ctx, blocks, data) == nil {
 		return nil
 	}
 	missing, err := l.readLocal(ctx, blocks, data)
+	if errors.Is(err, diskio.ErrAvoided) && !prefersSources && i.readSources(ctx, blocks, data) == nil {
+		if policy == keepIfPossible {
+			return nil
+		}
+		return l.retainBlocks(listRuns(blocks), data)
+	}
 	if err != nil || len(missing) == 0 {
 		return err
 	}
@@ -157,9 +165,9 @@ func (i *Image) downloadBlocks(ctx context.Context, blocks []block, data []byte,
 	}
 	var writeErr error
 	runs := listRuns(blocks)
-	isKept := policy == keepOrFail || !i.skipsPageCopies || blocks[0].level > 0
+	isKept := policy == keepOrFail || !l.store.disk.IsAvoided() && (!i.skipsPageCopies || blocks[0].level > 0)
 	if err = i.readSources(ctx, blocks, data); err == nil && isKept && len(l.removePresent(slices.Clone(blocks))) > 0 {
-		writeErr = l.writeToCache(runs, data)
+		writeErr = l.writeOrRetain(runs, data, func() error { return l.writeToCache(runs, data) })
 	}
 	finishDownload()
 	if err != nil || policy == keepIfPossible {

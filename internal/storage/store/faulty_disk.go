@@ -10,40 +10,25 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/store/storepb"
 )
 
-// ErrDiskAvoided is the cause with which AvoidDisk ends the context of WatchDisk.
-var ErrDiskAvoided = errors.New("the host's disk is faulty")
-
-// diskState lets a host work around its faulty disk. It has its own lock, because a call that hangs on the disk may hold any other.
-type diskState struct {
-	mu sync.Mutex
-	// ctx is done while the disk is avoided. It is nil before its first use.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	// memoryStores are the open results of OpenInMemory.
-	memoryStores []*Store
+// memoryStoreSet holds the open results of OpenInMemory. It has its own lock, because a call that waits for the disk may hold any other.
+type memoryStoreSet struct {
+	mu     sync.Mutex
+	stores []*Store
 }
 
-// AvoidDisk sets whether the store refuses blocks and pins from other stores. It ends such requests that are in progress.
-func (s *Store) AvoidDisk(isAvoided bool) {
-	s.disk.mu.Lock()
-	defer s.disk.mu.Unlock()
-	if s.disk.ctx == nil || s.disk.ctx.Err() != nil && !isAvoided {
-		s.disk.ctx, s.disk.cancel = context.WithCancelCause(context.Background())
-	}
-	if isAvoided {
-		s.disk.cancel(ErrDiskAvoided)
-	}
-}
+// GetDisk returns the disk that the store shares with the host's other files.
+func (s *Store) GetDisk() *diskio.Disk { return s.disk }
+
+// AvoidDisk sets whether the store refuses blocks and pins from other stores, and retains its own new blocks in memory. It ends
+// such requests that are in progress, and every wait for the disk.
+func (s *Store) AvoidDisk(isAvoided bool) { s.disk.SetAvoided(isAvoided) }
 
 // WatchDisk returns a context that is done once the disk is avoided.
-func (s *Store) WatchDisk() context.Context {
-	s.disk.mu.Lock()
-	defer s.disk.mu.Unlock()
-	return s.disk.ctx
-}
+func (s *Store) WatchDisk() context.Context { return s.disk.WatchAvoidance() }
 
 // OpenInMemory returns an empty store of at most maxBytes that uses no disk. Other hosts read its images at the address
 // of s, until release is called. Nothing in it is durable, so it must pin nothing.
@@ -59,13 +44,13 @@ func (s *Store) OpenInMemory(maxBytes uint64) (_ *Store, release func(), err err
 		unix.Close(mount)
 		return nil, nil, err
 	}
-	s.disk.mu.Lock()
-	defer s.disk.mu.Unlock()
-	s.disk.memoryStores = append(s.disk.memoryStores, opened)
+	s.memoryStores.mu.Lock()
+	defer s.memoryStores.mu.Unlock()
+	s.memoryStores.stores = append(s.memoryStores.stores, opened)
 	return opened, func() {
-		s.disk.mu.Lock()
-		s.disk.memoryStores = slices.DeleteFunc(s.disk.memoryStores, func(other *Store) bool { return other == opened })
-		s.disk.mu.Unlock()
+		s.memoryStores.mu.Lock()
+		s.memoryStores.stores = slices.DeleteFunc(s.memoryStores.stores, func(other *Store) bool { return other == opened })
+		s.memoryStores.mu.Unlock()
 		_ = opened.Close() // It returns no error.
 		unix.Close(mount)
 	}, nil
@@ -86,9 +71,9 @@ func mountTmpfs(sizeBytes uint64) (int, error) {
 
 // selectReadServer returns the store in memory that has the request's lineage, or else s.
 func (s *Store) selectReadServer(request *storepb.Request) *Store {
-	s.disk.mu.Lock()
-	defer s.disk.mu.Unlock()
-	for _, other := range s.disk.memoryStores {
+	s.memoryStores.mu.Lock()
+	defer s.memoryStores.mu.Unlock()
+	for _, other := range s.memoryStores.stores {
 		if other.findLineage(request.GetJobId(), request.GetLineageId()) != nil {
 			return other
 		}

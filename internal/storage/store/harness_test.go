@@ -98,7 +98,7 @@ func startHostOn(t testing.TB, fileSystem vfs.FS, directory string) *testHost {
 	host := &testHost{address: listener.Addr().String(), damaged: make(chan Reference, 1000)}
 	host.disk, _ = fileSystem.(*vfstest.FS)
 	var err error
-	host.Store, err = Open(Config{Directory: directory, FS: fileSystem, Dial: dialTCP,
+	host.Store, err = Open(Config{Directory: directory, FS: fileSystem, Dial: dialTCP, OverlayMemoryBytes: 8 * mebibyte,
 		OnDamage: func(_ string, reference Reference, _ Generation) { host.damaged <- reference }})
 	checkNoError(t, err)
 	go func() { _ = host.Serve(countingListener{listener, &host.servedBytes}) }()

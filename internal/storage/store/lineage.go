@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
@@ -43,6 +44,8 @@ type lineage struct {
 	// isSweepPending is set while garbage waits for more, or for a lack of space. sweepMu guards it.
 	isSweepPending bool
 	syncMu         sync.Mutex // Serializes syncs.
+	// abandonedChangeCount is the disk's at the latest sync. syncMu guards it.
+	abandonedChangeCount uint64
 	// writeMu serializes writes, which would each occupy a thread to wait for the inode lock. It also keeps a
 	// buffered write from dirtying a large folio that a direct write must invalidate.
 	writeMu sync.Mutex
@@ -61,6 +64,8 @@ type lineage struct {
 	userCount int
 	roots     map[block]*root
 	segments  map[uint64]*segment
+	// overlays holds, by segment ID, the blocks that are retained in memory.
+	overlays map[uint64]*diskio.Overlay
 	// provisional may be nil. It counts in its root's openCount.
 	provisional *provisionalImage
 	// hasNewSegment means that the job's directory needs a sync.
@@ -93,19 +98,21 @@ type lineage struct {
 
 func newLineage(j *job, id uint64) *lineage {
 	return &lineage{
-		store:            j.store,
-		job:              j,
-		id:               id,
-		hasher:           newBlockHasher(id),
-		mu:               &j.mu,
-		roots:            map[block]*root{},
-		segments:         map[uint64]*segment{},
-		present:          addressSet{},
-		writerStartPages: map[uint64]uint64{},
-		streams:          streamLeases{},
-		downloads:        map[address]chan struct{}{},
-		scrubTime:        time.Now(),
-		cacheDropTime:    time.Now(),
+		store:                j.store,
+		job:                  j,
+		id:                   id,
+		hasher:               newBlockHasher(id),
+		mu:                   &j.mu,
+		roots:                map[block]*root{},
+		segments:             map[uint64]*segment{},
+		overlays:             map[uint64]*diskio.Overlay{},
+		abandonedChangeCount: j.store.disk.CountEndedChanges(),
+		present:              addressSet{},
+		writerStartPages:     map[uint64]uint64{},
+		streams:              streamLeases{},
+		downloads:            map[address]chan struct{}{},
+		scrubTime:            time.Now(),
+		cacheDropTime:        time.Now(),
 	}
 }
 
@@ -118,7 +125,9 @@ func (l *lineage) recordTransfer(byteCount uint64) {
 func (l *lineage) release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.userCount--
+	if l.userCount--; l.userCount == 0 {
+		l.dropRetainedBlocksLocked()
+	}
 	l.removeIfEmptyLocked()
 }
 
@@ -255,14 +264,19 @@ func (l *lineage) reportDamageLocked(cause error, damagedRoots []*root) {
 	// The fault may have removed the job's directory and pin record too.
 	l.job.version++
 	l.job.isDirectoryDurable.Store(false)
+	l.forgetPresenceLocked()
+	for _, r := range damagedRoots {
+		r.isDamaged = true
+		l.notifyIfDamagedLocked(r)
+	}
+}
+
+// forgetPresenceLocked makes the next Fetch verify every block.
+func (l *lineage) forgetPresenceLocked() {
 	l.damageCount++
 	clear(l.present)
 	for _, r := range l.roots {
 		r.isComplete = false
-	}
-	for _, r := range damagedRoots {
-		r.isDamaged = true
-		l.notifyIfDamagedLocked(r)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/store/vfs"
 )
 
@@ -76,8 +77,8 @@ func (l *lineage) readSegments(blocks []block, data []byte) (missing []int, err 
 	return missing, l.job.closeErr
 }
 
-// readRun returns the number of leading pages of run that it could read.
-func (l *lineage) readRun(files segmentFiles, run pageRun, data []byte) (pageCount int, err error) {
+// readRunFromDisk returns the number of leading pages of run that it could read.
+func (l *lineage) readRunFromDisk(files segmentFiles, run pageRun, data []byte) (pageCount int, err error) {
 	file, length := files[run.segmentID], 0
 	if file == nil {
 		file, err = l.store.fs.OpenForReading(l.getSegmentPath(run.segmentID))
@@ -289,10 +290,16 @@ func (l *lineage) listSegmentIDs() []uint64 {
 func (l *lineage) syncSegments() error {
 	l.syncMu.Lock()
 	defer l.syncMu.Unlock()
+	if err := l.flushRetainedBlocks(); err != nil {
+		return err
+	}
 	for _, segmentID := range l.listSegmentIDs() {
 		if err := l.syncSegment(segmentID); err != nil {
 			return classifyWriteError(err)
 		}
+	}
+	if err := l.distrustAbandonedChanges(); err != nil {
+		return err
 	}
 	l.mu.Lock()
 	hasNewSegment := l.hasNewSegment
@@ -317,14 +324,19 @@ func (l *lineage) syncSegment(segmentID uint64) error {
 	if err = file.Sync(); err == nil {
 		return nil
 	}
-	// Pages whose writeback failed stay in the page cache as clean, where they would pass verification.
-	err = errors.Join(err, file.DropCache())
+	isAbandoned := errors.Is(err, diskio.ErrAvoided)
+	if !isAbandoned {
+		// Pages whose writeback failed stay in the page cache as clean, where they would pass verification.
+		err = errors.Join(err, file.DropCache())
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if state := l.segments[segmentID]; state != nil {
 		state.isDirty = true
 	}
-	l.reportDamageLocked(err, nil)
+	if !isAbandoned {
+		l.reportDamageLocked(err, nil)
+	}
 	return err
 }
 

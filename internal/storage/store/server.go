@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/store/storepb"
 )
@@ -82,7 +83,7 @@ func (s *Store) serveRequest(c *connection) error {
 	case request.GetProtocolVersion() != protocolVersion:
 		err = fmt.Errorf("protocol version %d, expected %d: %w", request.GetProtocolVersion(), protocolVersion, ErrInvalid)
 	case isWrite && disk.Err() != nil:
-		err = ErrDiskAvoided
+		err = diskio.ErrAvoided
 	case request.GetGet() != nil:
 		stopKeepalives() // If the disk hangs, the client must try another source.
 		responsePayload, err = s.selectReadServer(&request).serveGet(&request, buffer)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/store/vfs"
@@ -39,6 +41,8 @@ type Config struct {
 	Pacer *pacing.Pacer
 	// Address is where other hosts reach this one, whose path they probe while it reads from them.
 	Address string
+	// OverlayMemoryBytes bounds the new data that the host keeps in memory while its disk is faulty.
+	OverlayMemoryBytes uint64
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }
@@ -74,7 +78,8 @@ type Store struct {
 	// extraSources maps lineage IDs to the addresses from SetExtraSources.
 	extraSources atomic.Pointer[map[uint64][]string]
 
-	disk diskState
+	disk         *diskio.Disk
+	memoryStores memoryStoreSet
 
 	mu   sync.Mutex
 	id   string // Empty while the directory cannot be loaded.
@@ -85,7 +90,7 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	s := &Store{
 		config:           config,
-		fs:               config.FS,
+		disk:             diskio.NewDisk(config.OverlayMemoryBytes),
 		logger:           config.Logger,
 		pool:             newConnectionPool(config.Dial),
 		writeSlots:       make(taskSlots, sharedSlotCount),
@@ -96,10 +101,7 @@ func Open(config Config) (*Store, error) {
 	for class := pacing.Repair; class <= pacing.Urgent; class++ {
 		s.defaultTransfers[class] = pacing.NewTransfer(pacing.Demand{Class: class})
 	}
-	s.AvoidDisk(false)
-	if s.fs == nil {
-		s.fs = vfs.OS{}
-	}
+	s.fs = vfs.Guarded{Base: cmp.Or[vfs.FS](config.FS, vfs.OS{}), Disk: s.disk}
 	if s.logger == nil {
 		s.logger = slog.New(slog.DiscardHandler)
 	}

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 )
 
 // A sandbox's mount namespace is a copy of the caller's, and cannot drop single mounts of it. So each would have the mounts of
@@ -18,6 +20,8 @@ import (
 type DirectorySet struct {
 	// Path is that of the directory.
 	Path string
+	// Disk, if set, is that of Path.
+	Disk *diskio.Disk
 
 	mu    sync.Mutex
 	count int
@@ -42,8 +46,12 @@ func (s *DirectorySet) Create(pattern string) (string, error) {
 	return directory, err
 }
 
-// Remove deletes a result of Create with its contents.
+// Remove deletes a result of Create with its contents, in the background if the disk is avoided.
 func (s *DirectorySet) Remove(directory string) error {
+	return s.Disk.RunCleanup(func() error { return s.removeDirectory(directory) })
+}
+
+func (s *DirectorySet) removeDirectory(directory string) error {
 	err := os.RemoveAll(directory)
 	s.mu.Lock()
 	defer s.mu.Unlock()

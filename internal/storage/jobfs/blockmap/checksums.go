@@ -21,9 +21,15 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // ComputeChecksum returns the checksum of a page for ReadVerified.
 func ComputeChecksum(page []byte) uint32 { return crc32.Checksum(page, checksumTable) }
 
+// NamedReader is a file, whose name is for errors.
+type NamedReader interface {
+	io.ReaderAt
+	Name() string
+}
+
 // ReadVerified fills buffer from offset of file, which consists of whole pages. getChecksum returns the
 // checksum that the page at an offset had when it was written.
-func ReadVerified(file *os.File, buffer []byte, offset uint64, getChecksum func(pageOffset uint64) uint32) error {
+func ReadVerified(file NamedReader, buffer []byte, offset uint64, getChecksum func(pageOffset uint64) uint32) error {
 	start, end := roundDown(offset), roundDown(offset+uint64(len(buffer))+sparse.PageSize-1)
 	if end-start > wire.MaxPayloadSize {
 		length := start + wire.MaxPayloadSize - offset

@@ -10,7 +10,7 @@ import (
 )
 
 func TestEveryUseOfADamagedPageFails(t *testing.T) {
-	scratch, err := NewScratch(t.TempDir())
+	scratch, err := NewScratch(nil, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,8 +6,7 @@ import (
 	"os"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -68,7 +67,7 @@ func (c *chunk) markPages(start, end uint64, isPresent bool) {
 type Scratch struct {
 	// AdmitWrite, if it is set before the first write, may refuse each one.
 	AdmitWrite diskspace.AdmitFunc
-	file       *os.File
+	file       *diskio.File
 
 	mu          sync.Mutex
 	endOffset   uint64
@@ -90,12 +89,13 @@ func CreateUnlinkedFile(directory string) (*os.File, error) {
 	return file, nil
 }
 
-// NewScratch creates the scratch file in directory.
-func NewScratch(directory string) (*Scratch, error) {
-	file, err := CreateUnlinkedFile(directory)
+// NewScratch creates the scratch file in directory, which is on disk.
+func NewScratch(disk *diskio.Disk, directory string) (*Scratch, error) {
+	file, err := disk.CreateFile(directory, func() (*os.File, error) { return CreateUnlinkedFile(directory) })
 	if err != nil {
 		return nil, fmt.Errorf("create scratch file: %w", err)
 	}
+	file.DefersSmallWrites = true
 	return &Scratch{file: file}, nil
 }
 
@@ -104,34 +104,17 @@ func (s *Scratch) Close() error { return s.file.Close() }
 
 // GetCapacity returns the size and the available space of the file system of the scratch file.
 func (s *Scratch) GetCapacity() (totalBytes, freeBytes uint64, err error) {
-	var status unix.Statfs_t
-	if err := s.control(func(descriptor int) error { return unix.Fstatfs(descriptor, &status) }); err != nil {
-		return 0, 0, fmt.Errorf("statfs of scratch file: %w", err)
-	}
-	return status.Blocks * uint64(status.Bsize), status.Bavail * uint64(status.Bsize), nil
+	return s.file.GetCapacity()
 }
 
 // MeasureDiskUse returns the bytes that the scratch file occupies, or 0 if it is closed.
-func (s *Scratch) MeasureDiskUse() uint64 {
-	var status unix.Stat_t
-	_ = s.control(func(descriptor int) error { return unix.Fstat(descriptor, &status) })
-	return uint64(status.Blocks) * 512
-}
+func (s *Scratch) MeasureDiskUse() uint64 { return s.file.MeasureDiskUse() }
 
 // CountChunks returns the number of chunks in use.
 func (s *Scratch) CountChunks() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return int(s.endOffset/chunkSize) - len(s.freeOffsets)
-}
-
-func (s *Scratch) control(operation func(descriptor int) error) error {
-	conn, err := s.file.SyscallConn()
-	if err != nil {
-		return err
-	}
-	controlErr := conn.Control(func(descriptor uintptr) { err = operation(int(descriptor)) })
-	return errors.Join(controlErr, err)
 }
 
 func (s *Scratch) allocateChunk() (*chunk, error) {
@@ -151,9 +134,7 @@ func (s *Scratch) allocateChunk() (*chunk, error) {
 
 func (s *Scratch) freeChunk(c *chunk) {
 	// Only disk usage depends on the hole: a page is written completely before its bit is set.
-	_ = s.control(func(descriptor int) error {
-		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(c.scratchOffset), chunkSize)
-	})
+	s.file.FreeRange(int64(c.scratchOffset), chunkSize)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.freeOffsets = append(s.freeOffsets, c.scratchOffset)

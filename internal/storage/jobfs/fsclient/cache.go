@@ -2,10 +2,14 @@ package fsclient
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
@@ -35,8 +39,9 @@ type cachedBlock struct {
 }
 
 // blockCache keeps file contents on the host's disk for all its ranks, and replaces the oldest block
-// when it is full. It never fails a read: without the block, the caller reads from the server.
+// when it is full. It never fails a read, and does not wait for an avoided disk: without the block, the caller reads from the server.
 type blockCache struct {
+	disk     *diskio.Disk
 	openFile func() (*os.File, error)
 
 	mu       sync.Mutex
@@ -47,10 +52,13 @@ type blockCache struct {
 	nextSlot int
 }
 
-func newBlockCache(directory string) *blockCache {
+func newBlockCache(disk *diskio.Disk, directory string) *blockCache {
 	return &blockCache{
-		openFile: sync.OnceValues(func() (*os.File, error) { return blockmap.CreateUnlinkedFile(directory) }),
-		blocks:   map[blockKey]*cachedBlock{},
+		disk: disk,
+		openFile: sync.OnceValues(func() (*os.File, error) {
+			return diskio.RunChange(disk, func() (*os.File, error) { return blockmap.CreateUnlinkedFile(directory) })
+		}),
+		blocks: map[blockKey]*cachedBlock{},
 	}
 }
 
@@ -62,7 +70,7 @@ func (c *blockCache) close() {
 		return
 	}
 	if file, err := c.openFile(); err == nil {
-		_ = file.Close() // The file is unlinked, so an error loses nothing.
+		_ = c.disk.RunCleanup(file.Close) // The file is unlinked, so an error loses nothing.
 	}
 }
 
@@ -71,6 +79,9 @@ func (c *blockCache) close() {
 func (c *blockCache) pinBlock(key blockKey) (block *cachedBlock, isNew bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.disk.IsAvoided() {
+		return nil, false
+	}
 	if block := c.blocks[key]; block != nil {
 		block.pinCount++
 		return block, false
@@ -112,7 +123,7 @@ func (c *blockCache) fillBlock(block *cachedBlock, data []byte) {
 	}
 	file, err := c.openFile()
 	if err == nil {
-		_, err = file.WriteAt(data, block.fileOffset)
+		_, err = diskio.RunChange(c.disk, func() (int, error) { return file.WriteAt(data, block.fileOffset) })
 	}
 	block.isValid = err == nil && len(data) > 0
 	close(block.filled)
@@ -138,5 +149,31 @@ func (c *blockCache) readBlock(ctx context.Context, block *cachedBlock, buffer [
 		return false
 	}
 	getChecksum := func(pageOffset uint64) uint32 { return block.checksums[pageOffset%cacheBlockSize/sparse.PageSize] }
-	return blockmap.ReadVerified(file, buffer, uint64(block.fileOffset)+offset, getChecksum) == nil
+	return blockmap.ReadVerified(cacheReader{file, c.disk}, buffer, uint64(block.fileOffset)+offset, getChecksum) == nil
+}
+
+// cacheReader abandons a read that hangs on an avoided disk.
+type cacheReader struct {
+	*os.File
+	disk *diskio.Disk
+}
+
+// ReadAt first tries the page cache alone, which needs no other thread.
+func (r cacheReader) ReadAt(data []byte, offset int64) (length int, err error) {
+	conn, err := r.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	if err := conn.Control(func(descriptor uintptr) {
+		length, err = unix.Preadv2(int(descriptor), [][]byte{data}, offset, unix.RWF_NOWAIT)
+	}); err != nil {
+		return 0, err
+	}
+	switch {
+	case length == len(data):
+		return length, nil
+	case errors.Is(err, unix.EOPNOTSUPP): // As on tmpfs.
+		return r.File.ReadAt(data, offset)
+	}
+	return r.disk.ReadAt(r.File, data, offset)
 }

@@ -24,7 +24,7 @@ func TestMountEndsWithItsContextWhileTheServerIsSilent(t *testing.T) {
 }
 
 func TestBlockCacheDoesNotServeDamagedBytes(t *testing.T) {
-	cache, buffer := newBlockCache(t.TempDir()), make([]byte, 3)
+	cache, buffer := newBlockCache(nil, t.TempDir()), make([]byte, 3)
 	defer cache.close()
 	block, _ := cache.pinBlock(blockKey{})
 	cache.fillBlock(block, []byte("depth 25"))

@@ -61,7 +61,7 @@ func startConnection(conn net.Conn, config Config, onFailure func(error)) *conne
 		conn:                conn,
 		queue:               wire.NewSendQueue(),
 		onFailure:           onFailure,
-		blocks:              newBlockCache(config.CacheDirectory),
+		blocks:              newBlockCache(config.Volume.Config.Disk, config.CacheDirectory),
 		volume:              config.Volume,
 		pending:             map[uint64]pendingRequest{},
 		leases:              newLeaseCache(),

@@ -8,7 +8,7 @@ import (
 )
 
 // WriteCopy writes all of the snapshot to an empty image, and ends the snapshot. Unlike Write, it leaves the volume as it is,
-// and does not wait for earlier snapshots, which may hang on the disk.
+// and does not wait for earlier snapshots.
 func (s *Snapshot) WriteCopy(ctx context.Context, writer sparse.Writer) error {
 	defer s.Discard()
 	s.volume.copyMu.Lock()

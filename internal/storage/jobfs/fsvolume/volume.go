@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/gang-cluster/gang/internal/storage/diskio"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
@@ -25,6 +27,8 @@ const scratchCount = 8
 type Config struct {
 	// ScratchDirectory holds the writes since the last snapshot, in unlinked files.
 	ScratchDirectory string
+	// Disk, if set, is that of ScratchDirectory and of the client's cache.
+	Disk *diskio.Disk
 	// AdmitWrite, if set, may refuse a write to those files, which is then a storage error.
 	AdmitWrite         diskspace.AdmitFunc
 	OnFailure, OnFatal func(error)
@@ -96,6 +100,19 @@ func (v *Volume) IsEmpty() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return len(v.objects) == 0
+}
+
+// MeasureObjects returns an upper bound of the bytes in all objects.
+func (v *Volume) MeasureObjects() (byteCount uint64) {
+	v.mu.Lock()
+	objects := slices.Concat(slices.Collect(maps.Values(v.objects))...)
+	v.mu.Unlock()
+	for _, o := range objects {
+		o.mu.RLock()
+		byteCount += o.end
+		o.mu.RUnlock()
+	}
+	return byteCount
 }
 
 // Clear deletes all objects, because another host has imported them.
@@ -205,7 +222,7 @@ func (v *Volume) selectScratch() (*blockmap.Scratch, error) {
 		return nil, err
 	}
 	if len(v.Scratches) < scratchCount {
-		scratch, err := blockmap.NewScratch(v.Config.ScratchDirectory)
+		scratch, err := blockmap.NewScratch(v.Config.Disk, v.Config.ScratchDirectory)
 		if err != nil {
 			return nil, err
 		}
