@@ -131,6 +131,9 @@ func (c *Core) evacuateJob(j *job) {
 // planDrainStep returns a draining, quarantined or stopping host that the job uses, or "", and the request to its coordinator
 // that ends or reduces that use.
 func (c *Core) planDrainStep(j *job) (source string, request proto.Message, err error) {
+	if source, request = c.planRescueStep(j); request != nil {
+		return source, request, nil
+	}
 	if source = c.findJobHost(j, (*host).isLeftUrgently); source != "" {
 		request, err = c.planStopStep(j, source)
 	} else if source = c.findHostName([]string{j.GetCoordinator()}, (*host).isEvacuated); source != "" {
@@ -167,8 +170,8 @@ func (c *Core) planHandover(j *job) (*gangpb.CheckpointRequest, error) {
 		return handover, c.checkBatchHandover(j)
 	}
 	// A move that has not reserved its destination yet will take the same free slots, so one job goes at a time.
-	if index := slices.IndexFunc(c.jobs, func(other *job) bool { return other.drainCall != 0 && !other.isBatch() }); index >= 0 {
-		return nil, fmt.Errorf("job %s goes first", c.jobs[index].GetId())
+	if other := c.findLeavingJob(); other != nil {
+		return nil, fmt.Errorf("job %s goes first", other.GetId())
 	}
 	cluster := c.buildCluster((*host).isSchedulable)
 	if !c.hostsByName[j.GetCoordinator()].avoidsDisk() {
@@ -182,6 +185,14 @@ func (c *Core) planHandover(j *job) (*gangpb.CheckpointRequest, error) {
 		c.setStandby(j, standby{hosts: hosts, spareSlots: j.listSpareSlots(hosts)})
 	}
 	return handover, err
+}
+
+// findLeavingJob returns an MPI job whose step away from a host is in progress, or nil.
+func (c *Core) findLeavingJob() *job {
+	if index := slices.IndexFunc(c.jobs, func(j *job) bool { return j.drainCall != 0 && !j.isBatch() }); index >= 0 {
+		return c.jobs[index]
+	}
+	return nil
 }
 
 // checkHandoverFits returns an error if a commit with continuation would stop a job that may stay on its hosts and has no slots

@@ -17,14 +17,6 @@ const (
 	// for minStopRetryTime. A short fault would otherwise use them up.
 	maxStopAttemptCount = 4
 	minStopRetryTime    = time.Minute
-	// A job that cannot leave a faulty disk restarts once it has waited as long as the rollback costs, within these bounds.
-	// A move in progress adds the time of its memory at minRescueBytesPerSecond.
-	minDiskWait             = 15 * time.Second
-	maxDiskWait             = time.Minute
-	minRescueBytesPerSecond = 32 << 20
-	// No rescue helps a coordinator, so its job waits only for the disk. The stall's detection was a part of that wait.
-	minCoordinatorDiskWait = 2 * time.Second
-	diskDetectionTime      = 8 * time.Second
 )
 
 // evacuation is the state of one incarnation's departure from hosts.
@@ -33,7 +25,9 @@ type evacuation struct {
 	failureCount int
 	// failedAt is the uptime of the first of those failures.
 	failedAt time.Duration
-	// diskDeadline is the uptime at which the job gives up waiting for a faulty disk, or 0.
+	// hasFailedStep is set if the latest step has failed.
+	hasFailedStep bool
+	// diskDeadline is the uptime at which the job gives up its present step away from a faulty disk, or 0.
 	diskDeadline time.Duration
 }
 
@@ -88,6 +82,9 @@ func (c *Core) planStopStep(j *job, source string) (proto.Message, error) {
 
 // recordEvacuationStep takes the result of a move or cut for a drain, a quarantine or a stop.
 func (c *Core) recordEvacuationStep(j *job, err error) {
+	if j.evacuation.hasFailedStep = err != nil; err == nil {
+		j.evacuation.diskDeadline = 0
+	}
 	if j.evacuation.failureCount == 0 {
 		j.evacuation.failedAt = c.uptime
 	}
@@ -124,65 +121,4 @@ func (c *Core) isStopBlocked(h *host) bool {
 		isReplica := stayingCount == 0 || slices.Contains(j.listPlannedReplicas(), h.name)
 		return h.jobs[j.GetId()] != nil || isReplica && c.findJobHost(j, (*host).isStopping) != ""
 	})
-}
-
-// restartJobsOnFaultyDisks rolls back the jobs that have not left a faulty disk in time. Such a job can save no
-// checkpoint, and a coordinator cannot leave without its disk.
-func (c *Core) restartJobsOnFaultyDisks() {
-	if !slices.ContainsFunc(c.hosts, (*host).avoidsDisk) {
-		for _, j := range c.jobs {
-			j.evacuation.diskDeadline = 0
-		}
-		return
-	}
-	for _, j := range c.jobs {
-		name := ""
-		if j.isPlaced() && !j.isBatch() {
-			name = c.findJobHost(j, (*host).avoidsDisk)
-		}
-		if name == "" {
-			j.evacuation.diskDeadline = 0
-		} else if c.hasDiskWaitEnded(j) && c.canRestartElsewhere(j) {
-			reason := fmt.Sprintf("host %s is quarantined, and the job could not leave it: %s", name, c.hostsByName[name].record.GetQuarantine().GetFault().GetReason())
-			c.interruptJob(j, &gangpb.Cause{Kind: gangpb.CauseHostError, Host: name}, reason, nil)
-		}
-	}
-}
-
-func (c *Core) hasDiskWaitEnded(j *job) bool {
-	if j.GetState() != stateRunning {
-		return true
-	}
-	if j.evacuation.diskDeadline == 0 {
-		workAtRisk := j.progress.GetWorkAtRisk().AsDuration()
-		wait := max(workAtRisk, minDiskWait)
-		if c.hostsByName[j.GetCoordinator()].avoidsDisk() {
-			workBeforeStall := workAtRisk - diskDetectionTime
-			wait = max(workBeforeStall-diskDetectionTime, minCoordinatorDiskWait)
-		}
-		j.evacuation.diskDeadline = c.uptime + min(wait, maxDiskWait)
-	}
-	movingBytes := uint64(len(j.GetMigration().GetRanks())) * uint64(j.getDemand().MemoryBytes)
-	return c.hasReached(j.evacuation.diskDeadline + time.Duration(movingBytes/minRescueBytesPerSecond)*time.Second)
-}
-
-// canRestartElsewhere reports whether the placed job's checkpoint is on sound disks, and its ranks fit on hosts in service.
-func (c *Core) canRestartElsewhere(j *job) bool {
-	for _, image := range iterateImages(j.GetCheckpoint()) {
-		if c.findHostName(listHolderHosts(image), func(h *host) bool { return h.isLive() && !h.avoidsDisk() }) == "" {
-			return false
-		}
-	}
-	_, err := releaseOwnSlots(c.buildCluster((*host).isSchedulable), j).Place(c.buildRequest(j))
-	return err == nil && c.checkCopyHosts(j) == ""
-}
-
-// checkNoRescue returns an error while ranks of the job are moving off a faulty disk, on which a cut would fail or hang.
-func (c *Core) checkNoRescue(j *job) error {
-	if ranks := j.GetMigration().GetRanks(); len(ranks) > 0 {
-		if source := c.hostsByName[j.GetRanks()[ranks[0]].GetHost()]; source.avoidsDisk() {
-			return fmt.Errorf("%s goes first", source.describeEvacuation())
-		}
-	}
-	return nil
 }

@@ -198,7 +198,8 @@ func TestFaultyDiskTakesNoCopiesAndItsOwnAreRepaired(t *testing.T) {
 }
 
 func TestJobThatCannotLeaveAHungDiskRestartsElsewhere(t *testing.T) {
-	for wait, selectHost := range map[time.Duration]func(*gangpb.Job) string{2 * time.Second: (*gangpb.Job).GetCoordinator, 15 * time.Second: findPeerHost} {
+	const wait = 15 * time.Second
+	for _, selectHost := range []func(*gangpb.Job) string{(*gangpb.Job).GetCoordinator, findPeerHost} {
 		h := newHarness(t, 5)
 		job := h.run(newSpec(3))
 		h.reportFault(selectHost(job), gangpb.FaultDiskStalled)
