@@ -4,7 +4,7 @@ Found by an independent test of noise remedies (model-labelled). A tool had a se
 
 Cause: a fatal capture error failed the job also in a migration, whose source stays intact.
 
-Fix: it fails only the move, as for a batch job. That also holds for `gang migrate` and drains. A cut that meets such state still fails the job.
+Fix: it fails only the move, as for a batch job. That also holds for `gang migrate` and drains. [A cut waits for such state to end](unsavable-state.md).
 
 Test: `test/regression/noise/remedy-fails-job`, `TestUnsavableStateFailsOnlyTheMove`.
 

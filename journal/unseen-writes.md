@@ -19,7 +19,7 @@ rule, and earlier seeded tests had found neither. A page can fool it in only thr
 | Way | Why it is seen |
 |---|---|
 | Synchronous direct I/O, a direct read from FUSE, `process_vm_writev` by a process of the VM | The pin is a write fault. A freeze between protecting and copying waits for the call |
-| Linux AIO | **Was unseen.** While a ring is mapped, no live copy counts, and a cut refuses the process. `io_destroy` unmaps the ring before it waits, so the search precedes the freeze |
+| Linux AIO | **Was unseen.** While a ring is mapped, no live copy counts, and a cut refuses the process. `io_destroy` unmaps the ring before it waits, so the search precedes the freeze. The agent also [counts the contexts](bug-unmapped-ring-hides-context.md) |
 | io_uring, RDMA, GPUs, KVM | The sandbox has none of them |
 | `vmsplice`, `MSG_ZEROCOPY` | The kernel only reads those pages |
 | `MADV_DONTNEED`, reclaim after `MADV_FREE`, guard regions, shrinking by `mremap` or `brk`, the source of `MREMAP_DONTUNMAP` | An anonymous mapping keeps no marker, so the page is unpopulated, and a new one lacks the bit. Every capture lists the populated pages |
@@ -51,8 +51,8 @@ rule, and earlier seeded tests had found neither. A page can fool it in only thr
 
 ## What remains
 
-- A program that unmaps the ring of its own AIO context while a read is in flight. It can no longer use or destroy that context, and neither `/proc` nor a cut shows it.
-- A process outside the VM, such as a debugger, whose `process_vm_writev` has pinned a page and is descheduled for a whole freeze and copy.
+A process outside the VM, such as a debugger, whose `process_vm_writev` has pinned a page and is descheduled for a whole freeze and copy. Linux shows pins neither in `pagemap` nor in `kpageflags`, and the
+sandbox's filter does not apply to that process. A hash of every page that counts as unchanged would find it, at the price of reading all memory in each pause. A debugger that attaches with ptrace is seen, and delays the cut.
 
 ## The test
 

@@ -294,6 +294,9 @@ func (v jobView) formatReason() string {
 	if request := v.job.GetStopRequest(); request != nil && !v.job.GetState().IsFinal() {
 		return "ending: " + request.GetReason()
 	}
+	if state := v.job.GetProgress().GetUnsavableState(); state != "" && !v.job.GetState().IsFinal() {
+		return "its checkpoint waits, for at most the checkpoint interval: " + state
+	}
 	if stall := v.job.GetProgress().GetStallDuration(); stall != nil {
 		return fmt.Sprintf("stalled for %s: all ranks wait in MPI calls; `gang stack` shows where", formatDuration(stall.AsDuration()))
 	}

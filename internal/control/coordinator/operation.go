@@ -187,12 +187,13 @@ func (c *Coordinator) failOperation(owner protocol, failure *workerpb.Failure) {
 
 // handleFailure fails or restarts the job if the failure's kind demands it.
 func (c *Coordinator) handleFailure(failure *workerpb.Failure) {
-	switch failure.Kind {
-	case workerpb.Fatal:
+	switch {
+	case isUnsavable(failure): // It has kept a host from holding its ranks.
+		c.endHoldOfUnsavableState(failure)
+	case failure.Kind == workerpb.Fatal:
 		c.ending.fail(failure)
-	case workerpb.Broken:
+	case failure.Kind == workerpb.Broken:
 		c.restartAfter(failure)
-	case workerpb.Transient, workerpb.Stale:
 	}
 }
 

@@ -58,6 +58,10 @@ type cutSchedule struct {
 	// unreportedSlowHosts go into the next gangpb.PlanCheckpointRequest.
 	unreportedSlowHosts []string
 	slowWriter          slowWriter
+	unsavable           unsavableState
+	// replayEndTime is the unpaused time until which cuts are advanced, and isCutAdvanced says whether the next one is.
+	replayEndTime time.Duration
+	isCutAdvanced bool
 }
 
 type failedReplica struct {
@@ -76,14 +80,20 @@ func (c *Coordinator) getInterval() time.Duration {
 
 // isCutDue reports whether a cut should start now: by the schedule, for a task, to end a hold, or to publish files.
 func (c *Coordinator) isCutDue() bool {
-	requested := len(c.checkpointTasks) > 0
-	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.getCutTime()) || c.isEarlyCutDue())
+	switch {
+	case c.now.Before(c.schedule.retryTime):
+		return false
+	case len(c.checkpointTasks) > 0 || c.isHeld():
+		return true
+	default:
+		return !c.now.Before(c.schedule.unsavable.retryTime) && (!c.now.Before(c.getCutTime()) || c.isEarlyCutDue())
+	}
 }
 
 // canCutWait reports whether a cut that is due by the schedule can wait for those of other jobs.
 func (c *Coordinator) canCutWait() bool {
 	timeLeft := getLatest(c.schedule.savedTime, c.schedule.startTime).Add(c.getInterval()).Sub(c.now)
-	return len(c.checkpointTasks) == 0 && !c.isHeld() && !c.isEarlyCutDue() && timeLeft > c.schedule.history.ComputeWaitMargin(c.getInterval())
+	return len(c.checkpointTasks) == 0 && !c.isHeld() && !c.isEarlyCutDue() && !c.schedule.isCutAdvanced && timeLeft > c.schedule.history.ComputeWaitMargin(c.getInterval())
 }
 
 func (c *Coordinator) estimateCutDuration() time.Duration {
@@ -100,6 +110,10 @@ func (c *Coordinator) scheduleCut(savedTime time.Time) {
 	deadline, estimate := savedTime.Add(c.getInterval()-guard.ComputeLatencyMargin(c.getInterval())), c.schedule.history.EstimateRequiredTime(c.getInterval())
 	// A cut right after the previous one would save almost no work.
 	earliest := getLatest(c.now, savedTime.Add(c.getInterval()/10))
+	if c.schedule.isCutAdvanced = c.GetUnpausedTime() < c.schedule.replayEndTime; c.schedule.isCutAdvanced {
+		c.schedule.dueTime = earliest
+		return
+	}
 	c.schedule.dueTime = getLatest(earliest, deadline.Add(-estimate))
 	if !deadline.After(earliest) {
 		return
@@ -135,7 +149,7 @@ func (c *Coordinator) newPlanRequest() *gangpb.PlanCheckpointRequest {
 func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 	s := &c.schedule
 	s.abortCount, s.heldAbortCount, s.timeoutCount, s.isRefusalReported = 0, 0, 0, false
-	s.abortedOperation, s.wasDiskFull, s.targetRate = 0, false, 0
+	s.abortedOperation, s.wasDiskFull, s.targetRate, s.unsavable = 0, false, 0, unsavableState{}
 	for index := range s.failedReplicas {
 		s.failedReplicas[index].awaitsCommit = false
 	}
@@ -158,7 +172,7 @@ func (c *Coordinator) backOffAfterAbort(cause error) {
 
 // recordFailedReplica replaces an equal earlier entry, so the list is bounded however many cuts abort.
 func (c *Coordinator) recordFailedReplica(failure *workerpb.Failure) {
-	if failure.Host == "" {
+	if failure.Host == "" || failure.IsMomentary {
 		return
 	}
 	s, isDiskFull := &c.schedule, failure.Cause.GetKind() == gangpb.CauseDiskFull
@@ -186,7 +200,12 @@ func (c *Coordinator) restartIfHoldCannotEnd(cause error) {
 	if !c.isHeld() || c.lacksReplicaHost(cause) {
 		return
 	}
-	if c.schedule.heldAbortCount++; c.schedule.heldAbortCount >= maxHeldAbortCount {
+	if c.schedule.heldAbortCount++; c.schedule.heldAbortCount < maxHeldAbortCount {
+		return
+	}
+	if failure := stepfailure.Classify(cause, workerpb.Transient); isUnsavable(failure) {
+		c.endHoldOfUnsavableState(failure)
+	} else {
 		c.restartAfter(fmt.Errorf("no checkpoint could be saved within the interval: %w", cause))
 	}
 }

@@ -139,8 +139,9 @@ func (c *Coordinator) checkStall() {
 	}
 }
 
-// addRankProgress adds the stall and the ranks' memory use to progress.
+// addRankProgress adds the stall, the ranks' state that cannot be saved, and their memory use to progress.
 func (c *Coordinator) addRankProgress(progress *gangpb.JobProgress) {
+	progress.UnsavableState = c.schedule.unsavable.message
 	if c.stall.isReported {
 		progress.StallDuration = durationpb.New(c.stall.waitTime)
 	}

@@ -49,6 +49,7 @@ func (s *startup) completeStep(c *Coordinator, answers results) {
 		c.reportStarted(answers, s.times)
 		c.phase = jobRunning
 		c.endOperation(s, nil)
+		c.planReplay()
 		c.scheduleFirstCut(s.times.Prepare.AsDuration() + duration.AsDuration())
 	}
 }

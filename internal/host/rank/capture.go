@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/host/worker"
-	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
@@ -20,14 +20,7 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
-const (
-	formatVersion = 1
-	// maxUnsupportedCount attempts span about 11 s of the coordinator's back-off. They end before it
-	// restarts a held job, which would only lead to the same state.
-	maxUnsupportedCount = 12
-	// maxHeldUnsupportedCount applies to the state that is counted only once the job is held.
-	maxHeldUnsupportedCount = 8
-)
+const formatVersion = 1
 
 // Region 0 holds a rankpb.State and a rankpb.Libraries, whose pages never change and are therefore
 // stored once. Package vm uses the other regions.
@@ -67,30 +60,19 @@ func (r *Rank) BeginCapture(ctx context.Context, movingRanks []int, writer spars
 	case r.frozen == nil:
 		return errors.New("the VM is neither frozen nor exited")
 	default:
-		return r.classifyCaptureError(r.captureFrozen(ctx, scope, writer))
+		return classifyCaptureError(r.captureFrozen(ctx, scope, writer))
 	}
 }
 
-// classifyCaptureError makes state that is usually transient fatal once it has persisted.
-func (r *Rank) classifyCaptureError(err error) error {
-	switch unsupported, ok := errors.AsType[*vm.UnsupportedError](err); {
-	case !ok || !unsupported.AwaitsProgress:
-		return r.countUnsupportedState(err, maxUnsupportedCount)
-	case r.group.hold.isDue():
-		return r.countUnsupportedState(err, maxHeldUnsupportedCount)
-	default:
-		return classifyError(err)
+// classifyCaptureError also marks the state that the program itself has to get rid of, because a restart would only lead to it again.
+func classifyCaptureError(err error) error {
+	classified := classifyError(err)
+	unsupported, isUnsupported := errors.AsType[*vm.UnsupportedError](err)
+	isProgramState := isUnsupported && !unsupported.External || errors.Is(err, vnet.ErrTransientState) || errors.Is(err, vnet.ErrUnsupported)
+	if failure, isFailure := errors.AsType[*workerpb.Failure](classified); isFailure && isProgramState && failure.Kind != workerpb.Broken {
+		failure.Cause = &gangpb.Cause{Kind: gangpb.CauseUnsavableState}
 	}
-}
-
-func (r *Rank) countUnsupportedState(err error, maxCount int) error {
-	unsupported, ok := errors.AsType[*vm.UnsupportedError](err)
-	if ok && unsupported.Transient && !unsupported.External || errors.Is(err, vnet.ErrTransientState) {
-		if r.unsupportedCount++; r.unsupportedCount >= maxCount {
-			return stepfailure.New(workerpb.Fatal, fmt.Errorf("%w, in %d attempts in a row", err, r.unsupportedCount))
-		}
-	}
-	return classifyError(err)
+	return classified
 }
 
 func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer sparse.Writer) error {
@@ -153,9 +135,8 @@ func (r *Rank) FinishCapture(ctx context.Context) (worker.Snapshot, []*vnetpb.St
 	endpoint, counters, err := r.endpoint.Capture(ctx)
 	saved := r.capture.snapshot
 	if err != nil || saved == nil {
-		return nil, counters, r.classifyCaptureError(err)
+		return nil, counters, classifyCaptureError(err)
 	}
-	r.unsupportedCount = 0
 	saved.state.Endpoint, r.capture.snapshot = endpoint, nil
 	return saved, counters, nil
 }

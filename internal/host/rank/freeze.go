@@ -32,10 +32,7 @@ func (r *Rank) Freeze(ctx context.Context) error {
 		defer r.clock.isAwaitingExit.Store(false)
 		return r.waitUntilExited(ctx)
 	}
-	if r.group.hold.isDue() { // A hold that fails restarts the job, which would only lead to the same state.
-		return r.countUnsupportedState(err, 2)
-	}
-	return r.classifyCaptureError(err)
+	return classifyCaptureError(err)
 }
 
 // IsHalted implements worker.HaltObserver.

@@ -3,6 +3,7 @@ package rank
 import (
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
 )
@@ -12,6 +13,11 @@ func (r *Rank) delegateMemoryCalls() {
 	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
 	r.endpoint.Delegate([]int{unix.SYS_USERFAULTFD}, r.endDirtyTracking)
 	r.endpoint.DelegateIoctl(sandbox.PagemapScanRequest, r.endDirtyTracking)
+	r.endpoint.Delegate(vm.AIOSyscalls, func(call vnet.DelegatedCall) {
+		if machine := r.waitForMachine(); machine != nil {
+			machine.ServeAIOCall(call)
+		}
+	})
 }
 
 func (r *Rank) endDirtyTracking(call vnet.DelegatedCall) {

@@ -78,8 +78,6 @@ type Rank struct {
 	frozen *vm.Frozen
 	// capture is set from BeginCapture to EndCapture.
 	capture *capture
-	// unsupportedCount counts the captures in a row that found state that cannot be saved.
-	unsupportedCount int
 
 	// started is closed once machine is set.
 	started chan struct{}

@@ -61,7 +61,7 @@ func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err e
 		// Whoever sent the signal is outside the VM, and would not continue a restored copy.
 		return newExternalError("a main process that a signal has stopped")
 	}
-	if slices.ContainsFunc(p.mappings, func(mapping procfs.Mapping) bool { return mapping.Path == memory.AIORingPath }) {
+	if c.vm.aioContexts.hasContext(p.pid) || slices.ContainsFunc(p.mappings, func(mapping procfs.Mapping) bool { return mapping.Path == memory.AIORingPath }) {
 		return newTransientError("a Linux AIO context (io_setup) of process %d", p.saved.Pid)
 	}
 	if p.saved.Settings, err = readProcessSettings(p.pid); err != nil {
@@ -139,8 +139,8 @@ func (c *capture) captureThread(thread *ptrace.Thread) (*vmpb.Thread, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case status.SeccompFilterCount > c.vm.seccompFilterCount:
-		return nil, newUnsupportedError("thread %d, which has installed a seccomp filter", status.GuestTID)
+	case c.vm.hasOwnFilter(status):
+		return nil, newOwnFilterError(status)
 	case status.HasShadowStack:
 		return nil, newUnsupportedError("thread %d, which has a shadow stack", status.GuestTID)
 	}

@@ -146,10 +146,7 @@ func (f *freezer) hasSeizedAllThreads() bool {
 func (vm *VM) IsHalted() bool { return vm.isFrozen.Load() && vm.isHalted.Load() }
 
 func (f *freezer) newVforkError() error {
-	return &UnsupportedError{
-		Feature:   fmt.Sprintf("process %d, whose child of vfork or posix_spawn is blocked before execve", f.vforkPID),
-		Transient: true, AwaitsProgress: true,
-	}
+	return newTransientError("process %d, whose child of vfork or posix_spawn is blocked before execve", f.vforkPID)
 }
 
 // isInVfork reports whether a thread waits uninterruptibly, and has a child that shares its memory.

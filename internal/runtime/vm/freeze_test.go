@@ -3,6 +3,7 @@ package vm
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,8 +46,8 @@ func TestBlockedChildOfVforkIsFrozenAndNotSaved(t *testing.T) {
 	r.waitForStep()
 	r.freezeAndResume()
 	err := r.trySnapshot()
-	if unsupported, found := errors.AsType[*UnsupportedError](err); !found || !unsupported.AwaitsProgress {
-		t.Errorf("error is %v, expected an UnsupportedError with AwaitsProgress", err)
+	if unsupported, found := errors.AsType[*UnsupportedError](err); !found || !unsupported.Transient || !strings.Contains(unsupported.Feature, "vfork") {
+		t.Errorf("error is %v, expected a transient UnsupportedError that names vfork", err)
 	}
 	r.releaseStep()
 	r.waitForStep()

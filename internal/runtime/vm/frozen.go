@@ -81,11 +81,25 @@ func (f *Frozen) HasLiveProcess(guestPID int32) bool {
 	return slices.ContainsFunc(f.listLiveProcesses(), func(p *process) bool { return p.getGuestPID() == guestPID })
 }
 
+// hasOwnFilter reports whether the thread of status has a seccomp filter of the program's, which may kill it for an injected call.
+func (vm *VM) hasOwnFilter(status procfs.Status) bool {
+	return status.SeccompFilterCount > vm.seccompFilterCount
+}
+
+func newOwnFilterError(status procfs.Status) error {
+	return newUnsupportedError("thread %d, which has installed a seccomp filter", status.GuestTID)
+}
+
 // advanceToSavableState lets threads take the few steps that lead out of state that a restore cannot
 // reproduce. They change memory, but nothing that another process can observe.
 func (f *Frozen) advanceToSavableState() error {
 	if f.incomplete != nil {
 		return f.incomplete.newVforkError()
+	}
+	for _, p := range f.listLiveProcesses() {
+		if f.vm.hasOwnFilter(p.status) {
+			return newOwnFilterError(p.status)
+		}
 	}
 	if err := f.finishNetlinkReplies(); err != nil {
 		return err

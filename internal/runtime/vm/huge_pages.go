@@ -20,7 +20,7 @@ func (vm *VM) CollapseHugePages(ctx context.Context, pid int) error {
 	freeze := func(ctx context.Context, visit func([]memory.Mapping)) error {
 		ctx, cancel := context.WithTimeout(ctx, maxBarrierTime)
 		defer cancel()
-		return vm.runWhileFrozen(ctx, func() error { return visitMappings(pid, visit) })
+		return vm.freezeForTracker(ctx, pid, visit)
 	}
 	var mappings []memory.Mapping
 	if err := visitMappings(pid, func(current []memory.Mapping) { mappings = current }); err != nil {

@@ -130,7 +130,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, options 
 	for _, p := range c.processes {
 		options.Sharing = p.sharing
 		options.Freeze = func(ctx context.Context, visit func([]memory.Mapping)) error {
-			return vm.runWhileFrozen(ctx, func() error { return visitMappings(p.pid, visit) })
+			return vm.freezeForTracker(ctx, p.pid, visit)
 		}
 		pages, err := p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)
 		if err != nil && (procfs.IsProcessGone(err) || !vm.trackers[p.saved.Pid].hasAddressSpace()) {
@@ -221,7 +221,8 @@ func (vm *VM) runWhileFrozen(ctx context.Context, function func() error) error {
 	return vm.freezeBrieflyLocked(ctx, func(*Frozen) error { return function() })
 }
 
-// visitMemoryOwnersBriefly freezes the VM and calls visit for each address space, on the tracer's thread. It does nothing if the VM is frozen.
+// visitMemoryOwnersBriefly freezes the VM and calls visit for each address space that admits injected calls, on the tracer's thread.
+// It does nothing if the VM is frozen.
 func (vm *VM) visitMemoryOwnersBriefly(ctx context.Context, visit func(*process) error) error {
 	vm.freezeMu.Lock()
 	defer vm.freezeMu.Unlock()
@@ -231,7 +232,7 @@ func (vm *VM) visitMemoryOwnersBriefly(ctx context.Context, visit func(*process)
 	return vm.freezeBrieflyLocked(ctx, func(f *Frozen) error {
 		return f.tracer.Do(func() error {
 			for _, p := range f.listLiveProcesses() {
-				if p.memoryOwner != nil {
+				if p.memoryOwner != nil || vm.hasOwnFilter(p.status) {
 					continue
 				}
 				if err := visit(p); err != nil {
@@ -253,4 +254,12 @@ func (vm *VM) freezeBrieflyLocked(ctx context.Context, function func(*Frozen) er
 		return err
 	}
 	return errors.Join(function(frozen), frozen.resumeLocked())
+}
+
+// freezeForTracker is the memory.FreezeFunc of the process with host PID pid.
+func (vm *VM) freezeForTracker(ctx context.Context, pid int, visit func([]memory.Mapping)) error {
+	if visit == nil && vm.aioContexts.hasContext(pid) {
+		return memory.ErrTransfersPending
+	}
+	return vm.runWhileFrozen(ctx, func() error { return visitMappings(pid, visit) })
 }

@@ -25,8 +25,10 @@ type trackedProcess struct {
 	flagCache     flagCache
 }
 
-func (t *trackedProcess) hasAddressSpace() bool {
-	count, _ := unix.Pread(int(t.pagemap), make([]byte, 8), 0)
+func (t *trackedProcess) hasAddressSpace() bool { return hasAddressSpace(t.pagemap) }
+
+func hasAddressSpace(pagemap handle) bool {
+	count, _ := unix.Pread(int(pagemap), make([]byte, 8), 0)
 	return count > 0
 }
 

@@ -46,8 +46,6 @@ type UnsupportedError struct {
 	Transient bool
 	// External says that the cause is usually outside the program, so a restart would remove it.
 	External bool
-	// AwaitsProgress says that the state lasts until another process gets further, however long that takes.
-	AwaitsProgress bool
 }
 
 func (e *UnsupportedError) Error() string { return "cannot checkpoint " + e.Feature }
@@ -162,6 +160,7 @@ type VM struct {
 
 	identities      identityState
 	hostPathTracker hostPathTracker
+	aioContexts     aioContexts
 	// isStopRequested says that the caller has stopped the guest, and so will also continue a restored copy.
 	isStopRequested atomic.Bool
 
@@ -222,6 +221,7 @@ func (vm *VM) releaseAfterExit() {
 	defer vm.captureMu.Unlock()
 	vm.closeTrackers(func(int32) bool { return true })
 	vm.diagnostics.close()
+	vm.aioContexts.close()
 }
 
 func (vm *VM) hasExited() bool {

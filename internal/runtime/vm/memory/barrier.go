@@ -3,6 +3,7 @@ package memory
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 )
@@ -13,6 +14,9 @@ import (
 // AIORingPath is the path of the mapping that each Linux AIO context has.
 const AIORingPath = "/[aio] (deleted)"
 
+// ErrTransfersPending is the result of a FreezeFunc without a visit that knows of an AIO context, whose ring need not be mapped.
+var ErrTransfersPending = errors.New("the process has a Linux AIO context")
+
 // waitForTransfers reports whether all I/O into the memory of a process that began before the call has ended.
 //
 // A freeze ends synchronous I/O, but not the requests of a Linux AIO context. io_destroy unmaps the ring and then waits
@@ -22,6 +26,8 @@ func waitForTransfers(ctx context.Context, pid int, freeze FreezeFunc) (haveEnde
 	if err != nil || bytes.Contains(mappings, []byte(" "+AIORingPath+"\n")) {
 		return false, err
 	}
-	err = freeze(ctx, nil)
+	if err = freeze(ctx, nil); errors.Is(err, ErrTransfersPending) {
+		return false, nil
+	}
 	return err == nil, err
 }

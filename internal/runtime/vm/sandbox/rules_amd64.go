@@ -138,6 +138,9 @@ var flagChangeRules = []rule{
 	notify(unix.SYS_MLOCKALL),
 	notify(unix.SYS_PKEY_MPROTECT),
 	notify(unix.SYS_MAP_SHADOW_STACK),
+	// for vm.VM.ServeAIOCall
+	notify(unix.SYS_IO_SETUP),
+	notify(unix.SYS_IO_DESTROY),
 	// for vm.VM.EndDirtyTracking
 	notify(unix.SYS_USERFAULTFD),
 	notify(unix.SYS_IOCTL, condition{1, bpf.JumpEqual, PagemapScanRequest}),
