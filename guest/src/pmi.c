@@ -92,8 +92,10 @@ int PMI_Abort(int exit_code, const char *message) {
   exit(exit_code);
 }
 
-int run_group_barrier(const char *ranks, long *entry_count) {
-  if (send_request("cmd=group_barrier_in ranks=%s\n", ranks)) return PMI_FAIL;
+int publish_puts(int own_rank) { return send_request("cmd=group_barrier_in ranks=%d\n", own_rank); }
+
+int poll_group_barrier(const char *ranks, long *entry_count) {
+  if (send_request("cmd=group_barrier_poll ranks=%s\n", ranks)) return PMI_FAIL;
   *entry_count = atol(find_field(" entry_count="));
   return PMI_SUCCESS;
 }

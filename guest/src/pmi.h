@@ -6,8 +6,11 @@ enum { PMI_MAX_VALUE_BYTES = 1024 };
 int PMI_Init(int *spawned);
 int PMI_Finalize(void);
 int PMI_Abort(int exit_code, const char *message);
-// Waits for ranks, such as "0-3,8". entry_count becomes the number of values that the job has published.
-int run_group_barrier(const char *ranks, long *entry_count);
+// Makes the process's puts visible to the ranks that complete a barrier later.
+int publish_puts(int own_rank);
+// Enters the barrier of ranks, such as "0-3,8", and waits for a moment. entry_count becomes -1 while the barrier is pending, and
+// otherwise the number of values that the job has published.
+int poll_group_barrier(const char *ranks, long *entry_count);
 int PMI_Get_clique_size(int *size);
 int PMI_Get_clique_ranks(int *ranks, int capacity);
 // Returns the number of ranks in each VM but the last.

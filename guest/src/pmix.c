@@ -3,7 +3,8 @@
 // The program's own libpmix finds no server and initializes as a singleton, which serves event
 // handlers and data buffers. This file replaces the calls that involve other ranks. A rank's values
 // form one record of "KEY TYPE HEX;" entries. Each fence exchanges what its ranks have appended, so PMIx_Get never
-// uses the PMI socket, which a later fence may occupy. A process's fences run in the order of its calls.
+// uses the PMI socket, which a later fence may occupy. A process's fences of equal ranks run in the order of its
+// calls. The others take turns on the socket, because two ranks may start them in opposite orders.
 //
 // The types and constants are those of the PMIx standard's ABI.
 #include <pthread.h>
@@ -51,7 +52,7 @@ static int own_rank, rank_count, application_index, vm_size, local_count;
 static char *local_ranks;  // The ranks of this VM, separated by commas.
 static uint16_t *localities;  // Indexed by rank.
 
-// Guards the text of all records and the tickets.
+// Guards the text of all records, the tickets and the list of fences.
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static FILE *record_stream;
 static char *own_record;
@@ -59,10 +60,13 @@ static size_t own_record_size, published_size;
 // Indexed by rank. The own rank's is unused.
 static struct record {
   char *text;
-  long entry_count;  // The result of run_group_barrier before the last fetch.
+  long entry_count;  // The result of poll_group_barrier before the last fetch.
 } *records;
+// The holder of the current ticket may use the PMI socket.
 static unsigned long next_ticket, current_ticket;
-static pthread_cond_t fence_ended = PTHREAD_COND_INITIALIZER;
+// The fences that have not ended, the newest first.
+static struct fence *fences;
+static pthread_cond_t turn_ended = PTHREAD_COND_INITIALIZER;
 
 static bool is_active(void) { return initialization_depth > 0; }
 
@@ -147,9 +151,10 @@ static int publish_record(void) {
     snprintf(chunk, sizeof chunk, "+%.*s", CHUNK_BYTES, own_record + offset);
     if (PMI_KVS_Put(NULL, key, chunk)) status = ERROR;
   }
+  bool has_grown = published_size < own_record_size;
   published_size = own_record_size;
   pthread_mutex_unlock(&mutex);
-  return status;
+  return has_grown && publish_puts(own_rank) ? ERROR : status;
 }
 
 static int fetch_record(int rank) {
@@ -172,7 +177,7 @@ static int fetch_record(int rank) {
 }
 
 struct fence {
-  unsigned long ticket;
+  struct fence *earlier;
   fence_callback *callback;
   void *argument;
   bool is_member[];  // Indexed by rank.
@@ -199,7 +204,7 @@ static int create_fence(const struct process *processes, size_t process_count, s
     return ERR_BAD_PARAM;
   }
   pthread_mutex_lock(&mutex);
-  fence->ticket = next_ticket++;
+  fence->earlier = fences, fences = fence;
   pthread_mutex_unlock(&mutex);
   *result = fence;
   return SUCCESS;
@@ -222,29 +227,53 @@ static char *format_members(const struct fence *fence) {
   return text;
 }
 
+static void wait_for_turn(void) {
+  pthread_mutex_lock(&mutex);
+  for (unsigned long ticket = next_ticket++; current_ticket != ticket;) pthread_cond_wait(&turn_ended, &mutex);
+  pthread_mutex_unlock(&mutex);
+}
+
+static void end_turn(void) {
+  pthread_mutex_lock(&mutex);
+  current_ticket++;
+  pthread_cond_broadcast(&turn_ended);
+  pthread_mutex_unlock(&mutex);
+}
+
 static int exchange_records(const struct fence *fence) {
-  long entry_count;
+  long entry_count = -1;
   char *members = format_members(fence);
-  int status = !members || publish_record() || run_group_barrier(members, &entry_count) ? ERROR : SUCCESS;
+  wait_for_turn();
+  int status = members ? publish_record() : ERROR;
+  while (status == SUCCESS && (status = poll_group_barrier(members, &entry_count)) == SUCCESS && entry_count < 0) end_turn(), wait_for_turn();
   free(members);
   for (int rank = 0; status == SUCCESS && rank < rank_count; rank++) {
-    if (!fence->is_member[rank] || rank == own_rank || records[rank].entry_count == entry_count) continue;
+    if (!fence->is_member[rank] || rank == own_rank || records[rank].entry_count >= entry_count) continue;
     if ((status = fetch_record(rank)) == SUCCESS) records[rank].entry_count = entry_count;
   }
+  end_turn();
   return status;
 }
 
-// Waits for the earlier fences, and frees fence. A fence that is canceled only passes its turn on.
+static bool follows_equal_fence(const struct fence *fence) {
+  const struct fence *other = fence->earlier;
+  while (other && memcmp(other->is_member, fence->is_member, rank_count * sizeof *fence->is_member) != 0) other = other->earlier;
+  return other != NULL;
+}
+
+// Frees fence. A fence that is canceled only leaves the list.
 static int run_fence(struct fence *fence, bool is_canceled) {
   pthread_mutex_lock(&mutex);
-  while (current_ticket != fence->ticket) pthread_cond_wait(&fence_ended, &mutex);
+  while (!is_canceled && follows_equal_fence(fence)) pthread_cond_wait(&turn_ended, &mutex);
   pthread_mutex_unlock(&mutex);
   int status = is_canceled ? ERROR : exchange_records(fence);
-  free(fence);
   pthread_mutex_lock(&mutex);
-  current_ticket++;
-  pthread_cond_broadcast(&fence_ended);
+  struct fence **link = &fences;
+  while (*link != fence) link = &(*link)->earlier;
+  *link = fence->earlier;
+  pthread_cond_broadcast(&turn_ended);
   pthread_mutex_unlock(&mutex);
+  free(fence);
   return status;
 }
 
@@ -255,9 +284,10 @@ EXPORT int PMIx_Fence(const struct process *processes, size_t process_count, con
 }
 
 static void *complete_fence(void *fence) {
-  struct fence head = *(struct fence *)fence;
+  fence_callback *callback = ((struct fence *)fence)->callback;
+  void *argument = ((struct fence *)fence)->argument;
   int status = run_fence(fence, false);
-  if (head.callback) head.callback(status, head.argument);
+  if (callback) callback(status, argument);
   return NULL;
 }
 

@@ -56,6 +56,8 @@ func (s *Session) execute(r request) (outcome, error) {
 		return s.executeBarrier()
 	case "group_barrier_in": // An extension for PMIx_Fence.
 		return s.executeGroupBarrier(r.fields["ranks"])
+	case "group_barrier_poll":
+		return s.pollGroupBarrier(r.fields["ranks"])
 	case "finalize":
 		return outcome{"finalize_ack rc=0", func(state *pmipb.SessionState) { state.Finalized = true }}, nil
 	case "abort":
@@ -147,25 +149,6 @@ func (s *Session) executeBarrier() (outcome, error) {
 	}
 	return outcome{"barrier_out rc=0", func(state *pmipb.SessionState) {
 		state.CompletedBarrierCount, state.Puts = sequence, nil
-	}}, nil
-}
-
-// executeGroupBarrier reports the job's entry count, from which a client learns that nothing new was published.
-func (s *Session) executeGroupBarrier(group string) (outcome, error) {
-	if _, err := countGroupMembers(group, s.config.Rank, s.server.config.RankCount); err != nil || group == "" {
-		return respond("group_barrier_out rc=-1 msg=invalid_ranks"), nil //nolint:nilerr // The guest gets the error.
-	}
-	sequence := s.state.GroupBarrierCounts[group] + 1
-	request := &pmipb.BarrierRequest{Rank: uint32(s.config.Rank), Group: group, Sequence: sequence, Puts: slices.Clone(s.state.Puts)}
-	response, err := s.server.config.Backend.Barrier(s.ctx, request)
-	if err != nil {
-		return outcome{}, fmt.Errorf("enter barrier %d of ranks %s: %w", sequence, group, err)
-	}
-	return outcome{fmt.Sprintf("group_barrier_out rc=0 entry_count=%d", response.EntryCount), func(state *pmipb.SessionState) {
-		if state.GroupBarrierCounts == nil {
-			state.GroupBarrierCounts = map[string]uint64{}
-		}
-		state.GroupBarrierCounts[group], state.VisibleEntryCount, state.Puts = sequence, response.EntryCount, nil
 	}}, nil
 }
 

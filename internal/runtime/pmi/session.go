@@ -47,6 +47,8 @@ type Session struct {
 	// These buffers save two allocations in each of the gets, of which MPICH makes one for every other rank.
 	receiveBuffer [2048]byte
 	controlBuffer [unix.SizeofCmsghdr + unix.SizeofUcred + 4]byte
+	// polledBarriers has, by group, the barriers that a poll has entered and none has completed. Only the serving goroutine uses it.
+	polledBarriers map[string]chan barrierResult
 	// senderPID is state.ClientPid in the host's namespace.
 	senderPID int32
 	// state is written only by the serving goroutine, which may therefore read it without mu. Its
@@ -81,6 +83,8 @@ func (s *Server) ServeSocket(agentEnd *os.File, config SessionConfig) (*Session,
 		ended:  make(chan struct{}),
 		socket: socket,
 		state:  &pmipb.SessionState{},
+
+		polledBarriers: map[string]chan barrierResult{},
 	}
 	if config.State != nil {
 		session.state = proto.CloneOf(config.State)
