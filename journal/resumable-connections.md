@@ -43,6 +43,8 @@ absolute sequence number. Linux does clamp the timer to `TCP_USER_TIMEOUT`, so t
 
 A partition of 30 s cost a job 31.1 s with the option, and 32.8 s with the clamp (one run each, on Linux 7.3 with the option's number made invalid). Doubling alone would resume at 51 s. No older kernel was run.
 
+An agent that may send raw packets now [uses the ICMP error](stalled-streams.md), and the clamp is the fallback.
+
 ## Pausing a rank that waits for the job directory
 
 A thread in a FUSE call does not stop for ptrace until it has its answer, so the freeze does not return and the hold clock would run through the outage. The watchdog process could stop the ranks without waiting, but it confirms nothing,

@@ -42,6 +42,7 @@ type watch struct {
 	job           *Job
 	peerHost      string
 	local, remote netip.AddrPort
+	bases         *sequenceBases // It may be nil.
 
 	// The remaining fields are guarded by monitor.mu.
 	request    *aioRequest // Valid in monitor.armed.

@@ -1,6 +1,7 @@
 package vnet
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,8 +14,12 @@ import (
 // link returns. A permanent limit is no option: Linux then aborts a closed socket after 2 s of a full window, and an
 // open one after 15 window probes without an answer. So only retransmitting sockets get it, and only during the outage.
 //
-// Linux before 6.15 has no such limit, but never sets the timer beyond TCP_USER_TIMEOUT. That is kept userTimeoutLead ahead of
-// the time for which the socket has been retransmitting. If the agent stalls for that long, Linux aborts the socket and the job restarts.
+// A closed socket cannot get it, and Linux before 6.15 has no such limit. For those the agent reverses the back-off. Where it may not,
+// Linux never sets the timer beyond TCP_USER_TIMEOUT. That is kept userTimeoutLead ahead of the time for which the socket has
+// been retransmitting. If the agent stalls for that long, Linux aborts the socket and the job restarts.
+//
+// A socket whose peer's window is full, or whose own host refuses its packets, waits for the timer of window probes, which doubles too.
+// So the agent sends probes of its own.
 const (
 	// optionMaxRetransmitTimeout is TCP_RTO_MAX_MS, of Linux 6.15.
 	optionMaxRetransmitTimeout = 44
@@ -25,6 +30,10 @@ const (
 	maxDoublingCount = 9
 	// maxProbeGap is how long a host that probes this one may be quiet before it counts as silent.
 	maxProbeGap = maxProbeInterval + minProbeInterval
+	// windowProbePeriod is how long after a host's silence its windows are still probed.
+	windowProbePeriod = 3 * time.Second
+	// sendingStates are the states in which a socket can have unacknowledged bytes.
+	sendingStates = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT | 1<<unix.BPF_TCP_FIN_WAIT1 | 1<<unix.BPF_TCP_LAST_ACK | 1<<unix.BPF_TCP_CLOSING
 )
 
 // limitedSocket is a duplicate of a guest's socket. It keeps the socket open until the limit is removed.
@@ -90,19 +99,26 @@ func (j *Job) findSilentHosts() map[string]bool {
 
 func (j *Job) limitRetransmitTimeoutsPeriodically() {
 	limited := map[connectionEnd]limitedSocket{}
-	defer j.limitRetransmitTimeouts(limited, nil)
+	defer j.limitRetransmitTimeouts(limited, nil, optionMaxRetransmitTimeout)
+	silenceTimes := map[string]time.Time{}
 	for {
 		select {
 		case <-j.ctx.Done():
 			return
 		case <-cadence.After(minProbeInterval):
-			j.limitRetransmitTimeouts(limited, j.findSilentHosts())
+			isSilent := j.findSilentHosts()
+			j.limitRetransmitTimeouts(limited, isSilent, optionMaxRetransmitTimeout)
+			for host := range isSilent {
+				silenceTimes[host] = time.Now()
+			}
+			maps.DeleteFunc(silenceTimes, func(_ string, silenceTime time.Time) bool { return time.Since(silenceTime) > windowProbePeriod })
+			j.probeWindows(silenceTimes)
 		}
 	}
 }
 
 // limitRetransmitTimeouts makes limited hold the retransmitting sockets whose peers are on silent hosts.
-func (j *Job) limitRetransmitTimeouts(limited map[connectionEnd]limitedSocket, isSilent map[string]bool) {
+func (j *Job) limitRetransmitTimeouts(limited map[connectionEnd]limitedSocket, isSilent map[string]bool, maxTimeoutOption int) {
 	isStalled := func(c tcpCounters) bool { return c.Retransmits > 0 && c.Snd_wnd > 0 }
 	for end, s := range limited {
 		if counters, err := readTCPCounters(s.descriptor); err != nil || !isStalled(counters) || !isSilent[s.peerHost] {
@@ -115,7 +131,7 @@ func (j *Job) limitRetransmitTimeouts(limited map[connectionEnd]limitedSocket, i
 	if len(isSilent) == 0 {
 		return
 	}
-	for _, report := range listTCPSockets(1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT) {
+	for _, report := range listTCPSockets(sendingStates) {
 		w := j.host.monitor.closes.findByCookie(report.cookie)
 		if w == nil || w.job != j || !isSilent[w.peerHost] || !isStalled(report.tcpCounters) {
 			continue
@@ -125,9 +141,28 @@ func (j *Job) limitRetransmitTimeouts(limited map[connectionEnd]limitedSocket, i
 		}
 		descriptor, _, isOpen := j.fetchOpenSocket(w.end)
 		if !isOpen {
+			reverseBackoff(w, report)
 			continue
 		}
-		limited[w.end] = newLimitedSocket(descriptor, w.peerHost, report.tcpCounters, optionMaxRetransmitTimeout)
-		limited[w.end].renewLimit()
+		s := newLimitedSocket(descriptor, w.peerHost, report.tcpCounters, maxTimeoutOption)
+		if s.option == unix.TCP_USER_TIMEOUT && reverseBackoff(w, report) {
+			closeDescriptors(descriptor)
+			continue
+		}
+		limited[w.end] = s
+		s.renewLimit()
+	}
+}
+
+// probeWindows concerns the sockets that wait with unsent bytes, and whose peers are on the hosts of silenceTimes.
+func (j *Job) probeWindows(silenceTimes map[string]time.Time) {
+	if len(silenceTimes) == 0 {
+		return
+	}
+	for _, report := range listTCPSockets(sendingStates) {
+		w := j.host.monitor.closes.findByCookie(report.cookie)
+		if w != nil && w.job == j && !silenceTimes[w.peerHost].IsZero() && report.Notsent_bytes > 0 && report.Unacked == 0 {
+			sendWindowProbe(w, report)
+		}
 	}
 }

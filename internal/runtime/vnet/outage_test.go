@@ -79,3 +79,62 @@ func TestUserTimeoutLimitsRetransmitTimeoutOnOldKernel(t *testing.T) {
 		}
 	})
 }
+
+func TestBackoffIsReversedWithoutTheOption(t *testing.T) {
+	skipWithoutRoot(t)
+	t.Parallel()
+	const unknownOption = 1000
+	for _, test := range []struct {
+		name                     string
+		isSenderDialer, isClosed bool
+	}{{"closed dialer", true, true}, {"closed acceptor", false, true}, {"old kernel", true, false}} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 2, 0, 1)
+			sender, reader := c.connectRanks(0, 1)
+			if !test.isSenderDialer {
+				sender, reader = reader, sender
+			}
+			local, remote := sender.getHostAddresses()
+			reader.getGuest().useSocket(reader.descriptor, func(descriptor int) {
+				dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+				checkNoError(t, unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+				if sender.write(100); test.isClosed {
+					sender.close()
+				}
+				job, limited := c.jobs[sender.rank], map[connectionEnd]limitedSocket{}
+				waitUntil(t, "a doubling is undone", func() bool {
+					job.limitRetransmitTimeouts(limited, map[string]bool{c.jobs[reader.rank].config.HostName: true}, unknownOption)
+					report := queryTCPSocket(local, remote)
+					return len(limited) > 0 || report.Retransmits > report.Backoff
+				})
+				if len(limited) > 0 {
+					t.Error("the socket has a short TCP_USER_TIMEOUT, expected none")
+				}
+				checkNoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+			})
+			reader.readUpTo(100)
+		})
+	}
+}
+
+func TestPeerAnswersWindowProbe(t *testing.T) {
+	skipWithoutRoot(t)
+	t.Parallel()
+	c := newCluster(t, 2, 0, 1)
+	dialer, acceptor := c.connectRanks(0, 1)
+	for _, sender := range []*end{dialer, acceptor} {
+		local, remote := sender.getHostAddresses()
+		before := queryTCPSocket(local, remote)
+		w := c.jobs[sender.rank].host.monitor.closes.findByCookie(before.cookie)
+		peerReport := queryTCPSocket(remote, local)
+		peer := c.jobs[1-sender.rank].host.monitor.closes.findByCookie(peerReport.cookie)
+		if sent, received := w.bases.send+uint32(before.Bytes_acked+before.unacknowledgedBytes), peer.bases.receive+uint32(peerReport.Bytes_received); sent != received {
+			t.Errorf("rank %d has sent up to sequence number %d, expected the %d that its peer has received", sender.rank, sent, received)
+		}
+		waitUntil(t, "three probes are answered", func() bool {
+			sendWindowProbe(w, before)
+			return queryTCPSocket(local, remote).Segs_in >= before.Segs_in+3
+		})
+	}
+}

@@ -17,7 +17,7 @@ const (
 	// drainTimeout bounds the time without progress while a closed peer's last bytes arrive.
 	drainTimeout = 2 * time.Second
 	// The values of TCP_REPAIR_QUEUE.
-	repairNoQueue, repairSendQueue = 0, 2
+	repairNoQueue, repairReceiveQueue, repairSendQueue = 0, 1, 2
 )
 
 // tcpCounters is a consistent reading of one TCP socket. A FIN counts as one byte.
@@ -68,12 +68,7 @@ func peekSendQueue(descriptor int, unacknowledgedBytes uint64) (data []byte, err
 	if err := setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON); err != nil {
 		return nil, fmt.Errorf("enable TCP_REPAIR, which needs CAP_NET_ADMIN: %w", err)
 	}
-	defer func() {
-		err = errors.Join(err, setOption(unix.TCP_REPAIR_QUEUE, repairNoQueue), setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP))
-		// Leaving repair mode clears SO_REUSEADDR. Without it, an accepted socket in TIME_WAIT would
-		// keep a restarted agent from binding its stream port for a minute.
-		err = errors.Join(err, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
-	}()
+	defer func() { err = errors.Join(err, leaveRepairMode(descriptor)) }()
 	// The first buffer of the queue can start with acknowledged bytes.
 	// A short read gives EFAULT, or the length of the whole queue.
 	for _, slack := range []uint64{0, 1 << 20} {
@@ -91,6 +86,16 @@ func peekSendQueue(descriptor int, unacknowledgedBytes uint64) (data []byte, err
 		err = fmt.Errorf("it has %d bytes with the acknowledged ones: %w", count, ErrTransient)
 	}
 	return nil, fmt.Errorf("peek a send queue of %d bytes: %w", unacknowledgedBytes, err)
+}
+
+// leaveRepairMode restores SO_REUSEADDR, which that clears. Without it, an accepted socket in TIME_WAIT would
+// keep a restarted agent from binding its stream port for a minute.
+func leaveRepairMode(descriptor int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_REPAIR_QUEUE, repairNoQueue),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+	)
 }
 
 // peekReceiveQueue returns the first length unread bytes.

@@ -139,26 +139,34 @@ func (j *Job) convertSession(s *session, connectionID uint64, peerHost string, f
 		return nil, err
 	}
 	result := &socket{descriptor: descriptor, connection: &connection{end: connectionEnd{connectionID, s.isDialer}}}
-	j.host.monitor.add(descriptor, &watch{
+	w := &watch{
 		end:      result.connection.end,
 		job:      j,
 		peerHost: peerHost,
 		local:    s.conn.LocalAddr().(*net.TCPAddr).AddrPort(),
 		remote:   s.conn.RemoteAddr().(*net.TCPAddr).AddrPort(),
-	})
+	}
+	var repairError error
+	w.bases, repairError = readSequenceBases(descriptor, s)
+	j.host.monitor.add(descriptor, w)
 	result.fileID, err = getFileID(descriptor)
-	if err = errors.Join(err, configureTCP(descriptor)); err == nil {
+	if err = errors.Join(err, repairError, configureTCP(descriptor)); err == nil {
 		err = finishHandshake()
 	}
 	if err != nil {
 		j.host.discardSocket(result)
 		return nil, err
 	}
-	result.connection.writtenOffset, result.connection.readOffset = s.writtenBytes, s.readBytes
-	if s.isDialer {
-		result.connection.writtenOffset++ // tcpi_bytes_acked counts the SYN on this end only.
-	}
+	result.connection.writtenOffset, result.connection.readOffset = s.countWrittenSequence(), s.readBytes
 	return result, nil
+}
+
+// countWrittenSequence returns what tcpi_bytes_acked will be once the peer has acknowledged all. It counts the SYN on the dialer's end only.
+func (s *session) countWrittenSequence() uint64 {
+	if s.isDialer {
+		return s.writtenBytes + 1
+	}
+	return s.writtenBytes
 }
 
 const streamUserTimeoutMilliseconds = math.MaxInt32
