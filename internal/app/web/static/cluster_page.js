@@ -131,7 +131,7 @@ export class ClusterPage {
     const changeFilter = (change) => { Object.assign(filter, change); this.update(this.#reply); };
     const controls = [
       createElement("div.legend", {}, ...causes.map((cause) => createLegendEntry(cause, cause))),
-      createSearchBox("Name, number, ID, owner or state", "Search jobs", (text) => changeFilter({ text }), filter.text),
+      createSearchBox("Name, number, owner or state", "Search jobs", (text) => changeFilter({ text }), filter.text),
       createChoice(jobSelections, (selection) => changeFilter({ selection }), filter.selection),
     ];
     this.elements = [
