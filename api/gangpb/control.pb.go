@@ -1408,7 +1408,9 @@ type CheckpointPlan struct {
 	// The hosts of addresses that some job has recently found to be the slow end of a transfer.
 	SlowHosts []string `protobuf:"bytes,31,rep,name=slow_hosts,json=slowHosts" json:"slow_hosts,omitempty"`
 	// By the name of a writer whose disk is faulty: the host that holds the first copies of its images instead.
-	Substitutes   map[string]string `protobuf:"bytes,32,rep,name=substitutes" json:"substitutes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Substitutes map[string]string `protobuf:"bytes,32,rep,name=substitutes" json:"substitutes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The signals in the job's record. A coordinator that was cut off from the leader may not have them yet.
+	Signals       []*JobSignal `protobuf:"bytes,40,rep,name=signals" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1488,6 +1490,13 @@ func (x *CheckpointPlan) GetSlowHosts() []string {
 func (x *CheckpointPlan) GetSubstitutes() map[string]string {
 	if x != nil {
 		return x.Substitutes
+	}
+	return nil
+}
+
+func (x *CheckpointPlan) GetSignals() []*JobSignal {
+	if x != nil {
+		return x.Signals
 	}
 	return nil
 }
@@ -2637,7 +2646,7 @@ var File_api_gangpb_control_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_call.proto\x1a\x19api/gangpb/managers.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
+	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_call.proto\x1a\x19api/gangpb/managers.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xd8\a\n" +
@@ -2776,7 +2785,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\vis_optional\x18\x05 \x01(\bR\n" +
 	"isOptional\x12\x1f\n" +
 	"\vformer_host\x18\x06 \x01(\tR\n" +
-	"formerHost\"\xfc\x03\n" +
+	"formerHost\"\xaa\x04\n" +
 	"\x0eCheckpointPlan\x12/\n" +
 	"\x05delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12#\n" +
 	"\rrank_replicas\x18\x02 \x03(\tR\frankReplicas\x12+\n" +
@@ -2785,7 +2794,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\freplacements\x18\x1e \x03(\tR\freplacements\x12\x1d\n" +
 	"\n" +
 	"slow_hosts\x18\x1f \x03(\tR\tslowHosts\x12J\n" +
-	"\vsubstitutes\x18  \x03(\v2(.gang.v1.CheckpointPlan.SubstitutesEntryR\vsubstitutes\x1aR\n" +
+	"\vsubstitutes\x18  \x03(\v2(.gang.v1.CheckpointPlan.SubstitutesEntryR\vsubstitutes\x12,\n" +
+	"\asignals\x18( \x03(\v2\x12.gang.v1.JobSignalR\asignals\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\x1a>\n" +
@@ -2997,21 +3007,22 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*Revocation)(nil),               // 50: gang.v1.Revocation
 	(*HealthDirective)(nil),          // 51: gang.v1.HealthDirective
 	(*Generation)(nil),               // 52: gang.v1.Generation
-	(*Checkpoint)(nil),               // 53: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 54: gang.v1.JobResult
-	(*Migration)(nil),                // 55: gang.v1.Migration
-	(*Cause)(nil),                    // 56: gang.v1.Cause
-	(*JobCall)(nil),                  // 57: gang.v1.JobCall
-	(*HostAddress)(nil),              // 58: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 59: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 60: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 61: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 62: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 63: google.protobuf.Empty
-	(*MeasureLinkRequest)(nil),       // 64: gang.v1.MeasureLinkRequest
-	(*JobCallResult)(nil),            // 65: gang.v1.JobCallResult
-	(*LinkMeasurement)(nil),          // 66: gang.v1.LinkMeasurement
-	(*Holder)(nil),                   // 67: gang.v1.Holder
+	(*JobSignal)(nil),                // 53: gang.v1.JobSignal
+	(*Checkpoint)(nil),               // 54: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 55: gang.v1.JobResult
+	(*Migration)(nil),                // 56: gang.v1.Migration
+	(*Cause)(nil),                    // 57: gang.v1.Cause
+	(*JobCall)(nil),                  // 58: gang.v1.JobCall
+	(*HostAddress)(nil),              // 59: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 60: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 61: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 62: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 63: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 64: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 65: gang.v1.MeasureLinkRequest
+	(*JobCallResult)(nil),            // 66: gang.v1.JobCallResult
+	(*LinkMeasurement)(nil),          // 67: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 68: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
 	44,  // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
@@ -3059,92 +3070,93 @@ var file_api_gangpb_control_proto_depIdxs = []int32{
 	49,  // 42: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
 	40,  // 43: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
 	41,  // 44: gang.v1.CheckpointPlan.substitutes:type_name -> gang.v1.CheckpointPlan.SubstitutesEntry
-	1,   // 45: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	53,  // 46: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,   // 47: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	54,  // 48: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,   // 49: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	55,  // 50: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	55,  // 51: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	42,  // 52: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
-	1,   // 53: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,   // 54: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	56,  // 55: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,   // 56: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
-	57,  // 57: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
-	1,   // 58: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	54,  // 59: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	52,  // 60: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	58,  // 61: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,   // 62: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,   // 63: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,   // 64: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	52,  // 65: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	59,  // 66: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	43,  // 67: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	52,  // 68: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	48,  // 69: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	48,  // 70: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	52,  // 71: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	16,  // 72: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	52,  // 73: gang.v1.SaveLogRequest.generation:type_name -> gang.v1.Generation
-	48,  // 74: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	48,  // 75: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	60,  // 76: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	58,  // 77: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	58,  // 78: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	58,  // 79: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,   // 80: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11,  // 81: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14,  // 82: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	17,  // 83: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	18,  // 84: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	20,  // 85: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	21,  // 86: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	23,  // 87: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	24,  // 88: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	61,  // 89: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,   // 90: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	22,  // 91: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
-	62,  // 92: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	63,  // 93: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	26,  // 94: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	64,  // 95: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
-	27,  // 96: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	28,  // 97: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	29,  // 98: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	30,  // 99: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	32,  // 100: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	31,  // 101: gang.v1.Agent.SaveLog:input_type -> gang.v1.SaveLogRequest
-	1,   // 102: gang.v1.Agent.GetRetention:input_type -> gang.v1.JobIncarnation
-	7,   // 103: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	63,  // 104: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	16,  // 105: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	63,  // 106: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	19,  // 107: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	63,  // 108: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	63,  // 109: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	63,  // 110: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	63,  // 111: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,   // 112: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	63,  // 113: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	65,  // 114: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
-	63,  // 115: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	25,  // 116: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	63,  // 117: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	66,  // 118: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
-	63,  // 119: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	63,  // 120: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	67,  // 121: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	53,  // 122: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	33,  // 123: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	59,  // 124: gang.v1.Agent.SaveLog:output_type -> gang.v1.SavedImage
-	8,   // 125: gang.v1.Agent.GetRetention:output_type -> gang.v1.Retention
-	103, // [103:126] is the sub-list for method output_type
-	80,  // [80:103] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	53,  // 45: gang.v1.CheckpointPlan.signals:type_name -> gang.v1.JobSignal
+	1,   // 46: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	54,  // 47: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,   // 48: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	55,  // 49: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,   // 50: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	56,  // 51: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	56,  // 52: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	42,  // 53: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,   // 54: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,   // 55: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	57,  // 56: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,   // 57: gang.v1.CallForJobRequest.job:type_name -> gang.v1.JobIncarnation
+	58,  // 58: gang.v1.CallForJobRequest.call:type_name -> gang.v1.JobCall
+	1,   // 59: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	55,  // 60: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	52,  // 61: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	59,  // 62: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,   // 63: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,   // 64: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,   // 65: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	52,  // 66: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	60,  // 67: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	43,  // 68: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	52,  // 69: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	48,  // 70: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	48,  // 71: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	52,  // 72: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	16,  // 73: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	52,  // 74: gang.v1.SaveLogRequest.generation:type_name -> gang.v1.Generation
+	48,  // 75: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	48,  // 76: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	61,  // 77: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	59,  // 78: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	59,  // 79: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	59,  // 80: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,   // 81: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11,  // 82: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14,  // 83: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	17,  // 84: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	18,  // 85: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	20,  // 86: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	21,  // 87: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	23,  // 88: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	24,  // 89: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	62,  // 90: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,   // 91: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	22,  // 92: gang.v1.Control.CallForJob:input_type -> gang.v1.CallForJobRequest
+	63,  // 93: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	64,  // 94: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	26,  // 95: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	65,  // 96: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	27,  // 97: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	28,  // 98: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	29,  // 99: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	30,  // 100: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	32,  // 101: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	31,  // 102: gang.v1.Agent.SaveLog:input_type -> gang.v1.SaveLogRequest
+	1,   // 103: gang.v1.Agent.GetRetention:input_type -> gang.v1.JobIncarnation
+	7,   // 104: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	64,  // 105: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	16,  // 106: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	64,  // 107: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	19,  // 108: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	64,  // 109: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	64,  // 110: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	64,  // 111: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	64,  // 112: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,   // 113: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	64,  // 114: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	66,  // 115: gang.v1.Control.CallForJob:output_type -> gang.v1.JobCallResult
+	64,  // 116: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	25,  // 117: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	64,  // 118: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	67,  // 119: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	64,  // 120: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	64,  // 121: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	68,  // 122: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	54,  // 123: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	33,  // 124: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	60,  // 125: gang.v1.Agent.SaveLog:output_type -> gang.v1.SavedImage
+	8,   // 126: gang.v1.Agent.GetRetention:output_type -> gang.v1.Retention
+	104, // [104:127] is the sub-list for method output_type
+	81,  // [81:104] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -3160,6 +3172,7 @@ func file_api_gangpb_control_proto_init() {
 	file_api_gangpb_job_call_proto_init()
 	file_api_gangpb_managers_proto_init()
 	file_api_gangpb_membership_proto_init()
+	file_api_gangpb_signal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -86,8 +86,11 @@ type JobSignal struct {
 	// If set, a later incarnation delivers it after at most this long, and none does once the job has ended.
 	MaxReplayDelay *durationpb.Duration `protobuf:"bytes,5,opt,name=max_replay_delay,json=maxReplayDelay,proto3" json:"max_replay_delay,omitempty"`
 	Target         SignalTarget         `protobuf:"varint,6,opt,name=target,proto3,enum=gang.v1.SignalTarget" json:"target,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set for the warning of a time limit: the running time, on the limit's clock, at which it was sent. A later incarnation delivers it
+	// by then at the latest, none repeats a run for it, and none delivers it once the job has ended.
+	WarningTime   *durationpb.Duration `protobuf:"bytes,7,opt,name=warning_time,json=warningTime,proto3" json:"warning_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobSignal) Reset() {
@@ -162,6 +165,13 @@ func (x *JobSignal) GetTarget() SignalTarget {
 	return SignalTarget_SIGNAL_TARGET_ALL
 }
 
+func (x *JobSignal) GetWarningTime() *durationpb.Duration {
+	if x != nil {
+		return x.WarningTime
+	}
+	return nil
+}
+
 // WarningSignal is sent to all ranks when lead_time is left of the job's time limit.
 type WarningSignal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -227,14 +237,15 @@ var File_api_gangpb_signal_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/gangpb/signal.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8b\x02\n" +
+	"\x17api/gangpb/signal.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\"\xc9\x02\n" +
 	"\tJobSignal\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x05R\x06number\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x124\n" +
 	"\brun_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\arunTime\x12C\n" +
 	"\x10max_replay_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0emaxReplayDelay\x12-\n" +
-	"\x06target\x18\x06 \x01(\x0e2\x15.gang.v1.SignalTargetR\x06target\"\x8e\x01\n" +
+	"\x06target\x18\x06 \x01(\x0e2\x15.gang.v1.SignalTargetR\x06target\x12<\n" +
+	"\fwarning_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\vwarningTime\"\x8e\x01\n" +
 	"\rWarningSignal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x126\n" +
 	"\tlead_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bleadTime\x12-\n" +
@@ -268,13 +279,14 @@ var file_api_gangpb_signal_proto_depIdxs = []int32{
 	3, // 0: gang.v1.JobSignal.run_time:type_name -> google.protobuf.Duration
 	3, // 1: gang.v1.JobSignal.max_replay_delay:type_name -> google.protobuf.Duration
 	0, // 2: gang.v1.JobSignal.target:type_name -> gang.v1.SignalTarget
-	3, // 3: gang.v1.WarningSignal.lead_time:type_name -> google.protobuf.Duration
-	0, // 4: gang.v1.WarningSignal.target:type_name -> gang.v1.SignalTarget
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 3: gang.v1.JobSignal.warning_time:type_name -> google.protobuf.Duration
+	3, // 4: gang.v1.WarningSignal.lead_time:type_name -> google.protobuf.Duration
+	0, // 5: gang.v1.WarningSignal.target:type_name -> gang.v1.SignalTarget
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_signal_proto_init() }
