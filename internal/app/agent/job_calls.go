@@ -21,8 +21,8 @@ func (a *agent) callForJob(ctx context.Context, parent *gangpb.JobIncarnation, c
 	}
 	var input io.Reader
 	var err error
-	if child.Spec.GetSlurm().GetPreviousRunId() == "" {
-		if input, err = a.deriveInput(ctx, parent.JobId, child.Stdin); err != nil {
+	if child.Spec != nil && child.Spec.GetSlurm().GetPreviousRunId() == "" {
+		if input, err = a.deriveInput(ctx, parent.JobId, child); err != nil {
 			return nil, err
 		}
 	}
@@ -38,29 +38,41 @@ func (a *agent) callForJob(ctx context.Context, parent *gangpb.JobIncarnation, c
 	return result, a.runOnDisk(func() error { return a.saveChildInput(ctx, job, input) })
 }
 
-// deriveInput returns an input stream with the live roots of the job with jobID. A nil script selects that job's own.
-func (a *agent) deriveInput(ctx context.Context, jobID string, script []byte) (stream io.Reader, err error) {
+// deriveInput returns an input stream with the live roots of the job with jobID, for child or, if that is nil, for the job's next run.
+// It sets the output directory of child to the working directory of the stream.
+func (a *agent) deriveInput(ctx context.Context, jobID string, child *gangpb.ChildJob) (stream io.Reader, err error) {
 	record, err := a.cluster.GetJob(ctx, &gangpb.JobRequest{Job: jobID})
 	if err != nil {
 		return nil, err
 	}
+	var input *jobfs.LiveInput
 	var deriveErr error
+	script := child.GetStdin()
 	err = a.readSavedDirectory(ctx, record, func(image sparse.Reader) error {
-		if script == nil {
+		if child == nil {
 			deriveErr = jobfs.ReadStdin(ctx, image, func(data []byte, _ uint64, _ bool) error {
 				script = append(script, data...)
 				return nil
 			})
 		}
 		if deriveErr == nil {
-			stream, deriveErr = jobfs.DeriveInput(ctx, image, script)
+			input, deriveErr = jobfs.ReadLiveInput(ctx, image)
 		}
 		return deriveErr
 	})
 	if errors.Is(deriveErr, jobfs.ErrUploadedInput) {
 		return nil, status.Errorf(codes.InvalidArgument, "%v, so it cannot submit jobs or be requeued; give --write only directories that the hosts share", deriveErr)
+	} else if err != nil {
+		return nil, err
 	}
-	return stream, err
+	if child != nil {
+		child.Spec.OutputDirectory = record.Spec.GetWorkingDirectory()
+		if ancestor := record.Spec.FindChildDirectory(child.Spec.WorkingDirectory); ancestor != "" && input.CanRaiseDirectory(record.Spec.GetWorkingDirectory(), ancestor) {
+			input.RaiseDirectory(ancestor)
+			child.Spec.OutputDirectory = ancestor
+		}
+	}
+	return input.BuildStream(ctx, script)
 }
 
 // saveChildInput gives an error of the leader the code Unavailable, because a repeated call finds out what has become of the job.

@@ -172,6 +172,9 @@ func buildChildSpec(parent, requested *gangpb.JobSpec) (*gangpb.JobSpec, error) 
 	spec.BeginTime, spec.Deadline, spec.After, spec.PublishedLogs = requested.BeginTime, requested.Deadline, requested.After, requested.PublishedLogs
 	spec.StackLimitBytes, spec.CoreLimitBytes, spec.Umask = requested.StackLimitBytes, requested.CoreLimitBytes, requested.Umask
 	spec.Constraint, spec.ForwardStdin, spec.LogFiles = requested.Constraint, true, nil
+	if ancestor := parent.FindChildDirectory(requested.GetWorkingDirectory()); ancestor != "" && ancestor == requested.GetOutputDirectory() {
+		raiseWorkingDirectory(spec, ancestor)
+	}
 	for _, dependency := range spec.GetAfter() {
 		dependency.IsOrderOnly = true
 	}
@@ -181,4 +184,13 @@ func buildChildSpec(parent, requested *gangpb.JobSpec) (*gangpb.JobSpec, error) 
 		}
 	}
 	return spec, nil
+}
+
+// raiseWorkingDirectory replaces the working and output directory by an ancestor in a live root, which needs no token.
+func raiseWorkingDirectory(spec *gangpb.JobSpec, ancestor string) {
+	spec.WorkingDirectory, spec.OutputDirectory = ancestor, ancestor
+	spec.Roots = slices.DeleteFunc(spec.Roots, func(root *gangpb.Root) bool { return root.GetPath() == ancestor })
+	if len(spec.OutputIdentities) > 0 {
+		spec.OutputIdentities[0] = &gangpb.DirectoryIdentity{RealPath: ancestor}
+	}
 }

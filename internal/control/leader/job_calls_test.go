@@ -69,3 +69,20 @@ func TestReplayedSubmissionCreatesOneJob(t *testing.T) {
 		}
 	}
 }
+
+func TestChildJobDoesNotDependOnItsParentsDirectory(t *testing.T) {
+	for _, test := range []struct{ startDirectory, outputDirectory, expected string }{
+		{"/data/night/day-2", "/data/night", "/data/night"}, {"/data/other", "/data", "/data"},
+		{"/data/night/day-1/member", "/data/night", "/data/night/day-1"}, {"/data/night/day-2", "/data", "/data/night/day-1"}, {"/etc", "/", "/data/night/day-1"},
+	} {
+		h, spec, requested := newHarness(t, 3), newSlurmSpec(), newSlurmSpec()
+		spec.WorkingDirectory, spec.OutputDirectory, spec.Roots = "/data/night/day-1", "/data/night/day-1", []*gangpb.Root{{Path: "/data", HasLiveBase: true}}
+		requested.WorkingDirectory, requested.OutputDirectory = test.startDirectory, test.outputDirectory
+		child, err := h.callForJob(h.run(spec), newSubmitCall(requested))
+		h.check(err)
+		if actual := child.GetSpec(); actual.GetWorkingDirectory() != test.expected || actual.GetOutputDirectory() != test.expected ||
+			actual.GetPrograms()[0].GetWorkingDirectory() != test.startDirectory || len(actual.GetRoots()) == 0 != (test.expected == "/data") {
+			t.Errorf("%+v: the child has the spec %v", test, actual)
+		}
+	}
+}

@@ -119,14 +119,18 @@ func readIdentity(directory string) (*gangpb.DirectoryIdentity, error) {
 	return &gangpb.DirectoryIdentity{Token: fmt.Sprintf("%x", buffer[:length]), Inode: status.Ino}, nil
 }
 
-// checkIdentity returns an error unless directory has one of the expected identities.
+// checkIdentity returns an error unless directory has one of the expected identities. One without a token is that of a live base, and has only its path.
 func checkIdentity(directory string, expected []*gangpb.DirectoryIdentity) error {
 	actual, err := readIdentity(directory)
 	if err != nil && !errors.Is(err, errUnmarked) {
 		return fmt.Errorf("directory %s: %w", directory, err)
 	}
 	for _, identity := range expected {
-		if err == nil && identity.GetToken() == actual.GetToken() && identity.GetInode() == actual.GetInode() {
+		if identity.GetToken() == "" && identity.GetRealPath() == directory {
+			if realPath, _ := filepath.EvalSymlinks(directory); realPath == directory {
+				return nil
+			}
+		} else if err == nil && identity.GetToken() == actual.GetToken() && identity.GetInode() == actual.GetInode() {
 			return nil
 		}
 	}

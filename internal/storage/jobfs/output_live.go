@@ -92,8 +92,11 @@ func findPrivatePaths(uploads []*jobfspb.Entry) func(jobPath string) bool {
 	if index < 0 {
 		return func(string) bool { return false }
 	}
-	prefix, writtenPaths := string(uploads[index].Path)+"/.", uploads[index].WrittenPaths
+	prefix, writtenPaths := strings.TrimPrefix(string(uploads[index].Path)+"/.", "./"), uploads[index].WrittenPaths
 	return func(jobPath string) bool {
+		if prefix == "." && (jobPath == "." || dirformat.IsOutside(jobPath)) {
+			return false
+		}
 		return strings.HasPrefix(jobPath, prefix) && !slices.ContainsFunc(writtenPaths, func(written []byte) bool {
 			return pathname.IsWithin("/"+jobPath, "/"+string(written)) || pathname.IsWithin("/"+string(written), "/"+jobPath)
 		})
