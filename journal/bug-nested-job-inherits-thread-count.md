@@ -11,7 +11,7 @@ Fix: a second variable records the default. `sbatch` and the launchers drop a va
 | Set no default, as Slurm | A slot on shared CPUs would start a thread for each CPU of the host, and scripts read the documented value |
 | Spell the default differently, as `01` | Exact, but scripts print and compare the value |
 | Drop every value that equals the default | Loses `export OMP_NUM_THREADS=1` in a driver with one CPU |
-| **The same, and search the calling scripts** | Wrong only if a module, a library or a file with a computed path assigns exactly the default's value, and the new job or step has another `-c`. It then gets that many threads: the expected failure `workflows/library-thread-count-is-dropped` |
+| **The same, and search the calling scripts** | Wrong only if a module, a library or a file with a computed path assigns exactly the default's value, and the new job or step has another `-c`. It then gets that many threads: see [library-thread-count-is-dropped](bug-library-thread-count-is-dropped.md) |
 
 The first search looked only for known forms of an assignment, and resolved a script against the current directory. An independent test of the fix (model-labelled) lost the value after a `cd`, and with a Python dictionary: `test/regression/workflows/nested-job-drops-assigned-thread-count`.
 

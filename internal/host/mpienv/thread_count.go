@@ -17,7 +17,8 @@ import (
 
 const (
 	threadCountVariable = "OMP_NUM_THREADS"
-	// defaultThreadCountVariable has the value of threadCountVariable, if that began as a default.
+	// defaultThreadCountVariable has the value of threadCountVariable, if that began as a default. In a process that assigns
+	// the latter with setenv(3) or putenv(3), guest/src/thread_count.c replaces its first digit by 0.
 	defaultThreadCountVariable = "GANG_DEFAULT_THREAD_COUNT"
 	// maxScriptBytes bounds what is searched of each file.
 	maxScriptBytes = 4 << 20
@@ -40,11 +41,11 @@ func MarkDefaultThreadCount(defaults, user []string) []string {
 }
 
 // RemoveDefaultThreadCount takes this process's environment, and returns it without a default thread count, for a step or job with cpuCount.
-// An assignment of the default's own value leaves no trace there, so the scripts that have started this process are searched for the name.
+// An assignment of the default's own value leaves no trace there, so the loaded modules and the scripts that have started this process are searched for the name.
 func RemoveDefaultThreadCount(environment []string, cpuCount int) []string {
 	value, _ := findValue(environment, threadCountVariable)
 	defaultValue, isMarked := findValue(environment, defaultThreadCountVariable)
-	isDefault := isMarked && value == defaultValue && (value == strconv.Itoa(cpuCount) || !isAssignedByAncestor())
+	isDefault := isMarked && value == defaultValue && (value == strconv.Itoa(cpuCount) || !isAssignedByModule(environment) && !isAssignedByAncestor())
 	return slices.DeleteFunc(slices.Clone(environment), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
 		return name == defaultThreadCountVariable || isDefault && name == threadCountVariable
@@ -60,6 +61,12 @@ func findValue(environment []string, name string) (value string, isSet bool) {
 	return "", false
 }
 
+// isAssignedByModule searches the files that Environment Modules or Lmod has loaded.
+func isAssignedByModule(environment []string) bool {
+	paths, _ := findValue(environment, "_LMFILES_")
+	return slices.ContainsFunc(filepath.SplitList(paths), scriptSearch{directories: []string{"/"}, isSearched: map[string]bool{}}.searchFile)
+}
+
 // isAssignedByAncestor searches the arguments of each ancestor, its script, and the files that these source.
 func isAssignedByAncestor() bool {
 	const scriptArgumentCount = 4
@@ -68,7 +75,11 @@ func isAssignedByAncestor() bool {
 		// The process may have exited.
 		commandLine, _ := os.ReadFile(process + "/cmdline")
 		environment, _ := os.ReadFile(process + "/environ")
-		initialDirectory, _ := findValue(strings.Split(string(environment), "\x00"), "PWD")
+		entries := strings.Split(string(environment), "\x00")
+		if marker, _ := findValue(entries, defaultThreadCountVariable); strings.HasPrefix(marker, "0") {
+			return true
+		}
+		initialDirectory, _ := findValue(entries, "PWD")
 		search := scriptSearch{directories: []string{process + "/cwd", initialDirectory, os.Getenv("SLURM_SUBMIT_DIR")}, isSearched: map[string]bool{}}
 		arguments := strings.Split(string(commandLine), "\x00")
 		// bash and dash keep their script open under these descriptors.

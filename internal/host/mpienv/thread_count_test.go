@@ -43,3 +43,14 @@ func TestSourcedFilesAreSearchedForAnAssignment(t *testing.T) {
 		t.Error("the assignment in the sourced file was not found")
 	}
 }
+
+func TestThreadCountOfALoadedModuleIsKept(t *testing.T) {
+	path := t.TempDir() + "/model"
+	if err := os.WriteFile(path, []byte("#%Module\nsetenv OMP_NUM_THREADS 1\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	environment := []string{"_LMFILES_=/nonexistent:" + path, "OMP_NUM_THREADS=1"}
+	if actual := RemoveDefaultThreadCount(MarkDefaultThreadCount(environment, nil), 2); !slices.Equal(actual, environment) {
+		t.Errorf("the environment is %q, expected %q", actual, environment)
+	}
+}
