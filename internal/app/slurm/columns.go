@@ -186,6 +186,37 @@ func formatMemory(byteCount uint64) string {
 	return formatNumber(byteCount>>20) + "M"
 }
 
+// memoryUnits has the values of --units, of which each is 1024 times the one before.
+const memoryUnits = "KMGTP"
+
+// getMemoryUnit returns "" unless the options units or noconvert select one.
+func getMemoryUnit(line commandLine) string {
+	if !line.has("units") && line.has("noconvert") {
+		return "M"
+	}
+	return strings.ToUpper(line.getValue("units"))
+}
+
+// formatMemoryIn takes one of memoryUnits, or "" for formatMemory.
+func formatMemoryIn(byteCount uint64, unit string) string {
+	if unit == "" {
+		return formatMemory(byteCount)
+	}
+	// Slurm counts whole MiB.
+	byteCount, unitBytes := byteCount>>20<<20, uint64(1024)<<(10*strings.Index(memoryUnits, unit))
+	if byteCount%unitBytes == 0 {
+		return formatNumber(byteCount/unitBytes) + unit
+	}
+	return fmt.Sprintf("%.2f%s", float64(byteCount)/float64(unitBytes), unit)
+}
+
+// printLongHeader prints the line that precedes the columns' header with the option long.
+func (s *Session) printLongHeader(line commandLine) {
+	if line.has("long") && !line.has("noheader") {
+		fmt.Fprintln(s.Stdout, s.Now.Format("Mon Jan 02 15:04:05 2006"))
+	}
+}
+
 func expandHostLists(lists []string) ([]string, error) {
 	return hostlist.Expand(strings.Join(lists, ","))
 }

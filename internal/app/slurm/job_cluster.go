@@ -150,7 +150,7 @@ func (c *jobCluster) SignalJob(ctx context.Context, request *gangpb.SignalJobReq
 }
 
 func (c *jobCluster) RequeueJob(ctx context.Context, jobID string) error {
-	child := &gangpb.ChildJob{Spec: &gangpb.JobSpec{Slurm: &gangpb.SlurmJob{PreviousRunId: jobID}}}
+	child := &gangpb.ChildJob{RequestId: c.requestID + "/" + jobID, Spec: &gangpb.JobSpec{Slurm: &gangpb.SlurmJob{PreviousRunId: jobID}}}
 	_, err := c.callAfterCommit(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Submit{Submit: child}})
 	return err
 }

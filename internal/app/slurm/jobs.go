@@ -68,9 +68,12 @@ func getJobState(job *gangpb.JobSummary) jobState {
 
 func hasEnded(job *gangpb.JobSummary) bool { return job.GetState().IsFinal() && !job.GetIsCompleting() }
 
-// parseStates returns nil for no items and for "all".
-func parseStates(items []string) (states []jobState, err error) {
-	for _, item := range items {
+// parseStates returns nil if line lacks the option, and for "all".
+func parseStates(line commandLine, option string) (states []jobState, err error) {
+	if line.has(option) {
+		states = []jobState{}
+	}
+	for _, item := range line.listItems(option) {
 		index := slices.IndexFunc(jobStates, func(state jobState) bool {
 			return strings.EqualFold(item, state.name) || strings.EqualFold(item, state.code)
 		})
@@ -181,25 +184,42 @@ func (s *Session) getOwnerName(job *gangpb.JobSummary) string {
 	return s.getUserName(job.GetOwner().GetUid(), job.GetOwner().GetName())
 }
 
-// filterJobs keeps the jobs that match the options account, me, name, nodelist, partition and user of line.
-func (s *Session) filterJobs(jobs []*gangpb.JobSummary, line commandLine, cluster Cluster) ([]*gangpb.JobSummary, error) {
-	hosts, err := expandHostLists(line.listValues("nodelist"))
-	accounts, names, partitions, users := line.listItems("account"), line.listItems("name"), line.listItems("partition"), line.listItems("user")
+var filterOptions = []string{"account", "name", "nodelist", "partition", "user"}
+
+// filterJobs keeps the jobs that match the option me and the last value of each of filterOptions. An empty value matches no job.
+// With takesLists, a value is a comma-separated list, and the case of a job's name does not matter.
+func (s *Session) filterJobs(jobs []*gangpb.JobSummary, line commandLine, takesLists bool, cluster Cluster) (_ []*gangpb.JobSummary, err error) {
+	filter, isName := map[string][]string{}, isSameText
+	for _, name := range filterOptions {
+		if line.has(name) {
+			if filter[name] = []string{line.getValue(name)}; takesLists {
+				filter[name], isName = splitItems(filter[name]), strings.EqualFold
+			}
+		}
+	}
+	if line.has("nodelist") {
+		filter["nodelist"], err = expandHostLists([]string{line.getValue("nodelist")})
+	}
 	isOwnOnly, ownName := line.has("me"), cluster.GetUserName()
-	matches := func(allowed []string, values ...string) bool {
-		return len(allowed) == 0 || slices.ContainsFunc(values, func(value string) bool { return slices.Contains(allowed, value) })
+	matches := func(option string, isEqual func(first, second string) bool, values ...string) bool {
+		allowed, isSet := filter[option]
+		return !isSet || slices.ContainsFunc(values, func(value string) bool {
+			return value != "" && slices.ContainsFunc(allowed, func(item string) bool { return isEqual(item, value) })
+		})
 	}
 	// The caller's login name selects the jobs of its credentials, even if those are for another user ID.
-	if slices.Contains(users, s.getOwnUserName()) {
-		users = append(users, ownName)
+	if slices.Contains(filter["user"], s.getOwnUserName()) {
+		filter["user"] = append(filter["user"], ownName)
 	}
 	return slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool {
 		owner := job.GetOwner()
-		return isOwnOnly && owner.GetName() != ownName || !matches(users, s.getOwnerName(job), owner.GetName(), formatNumber(owner.GetUid())) ||
-			!matches(accounts, job.GetSlurm().GetAccount()) || !matches(names, job.GetName()) ||
-			!matches(partitions, strings.Split(getPartition(job), ",")...) || !matches(hosts, job.GetHosts()...)
+		return isOwnOnly && owner.GetName() != ownName || !matches("user", isSameText, s.getOwnerName(job), owner.GetName(), formatNumber(owner.GetUid())) ||
+			!matches("account", strings.EqualFold, job.GetSlurm().GetAccount()) || !matches("name", isName, job.GetName()) ||
+			!matches("partition", isSameText, strings.Split(getPartition(job), ",")...) || !matches("nodelist", isSameText, job.GetHosts()...)
 	}), err
 }
+
+func isSameText(first, second string) bool { return first == second }
 
 func filterStates(jobs []*gangpb.JobSummary, states []jobState, getState func(*gangpb.JobSummary) jobState) []*gangpb.JobSummary {
 	return slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool { return states != nil && !slices.Contains(states, getState(job)) })

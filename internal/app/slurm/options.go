@@ -3,7 +3,6 @@ package slurm
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -216,12 +215,6 @@ func (t optionTable) formatList(effect optionEffect) string {
 		lines[len(lines)-1] += " " + text
 	}
 	return strings.Join(lines, "\n") + "\n"
-}
-
-// isEnabled interprets the variable for an option without a value: "", "yes" and any number but 0 set the option.
-func isEnabled(value string) bool {
-	number, _ := strconv.Atoi(value) // Other text counts as 0.
-	return value == "" || strings.EqualFold(value, "yes") || number != 0
 }
 
 func parseVariables(entries []string) map[string]string {

@@ -17,8 +17,8 @@ var sacctCommand = &Command{
 	Name: "sacct", printsTimes: true, Summary: "List jobs, with the results of those that have ended", run: (*Session).runSacct,
 	variables: map[string]string{"SACCT_FORMAT": "format"},
 	options: newOptionTable(optionApplied, `A|account|accounts= a|allusers b|brief delimiter= E|endtime= o|format|fields= h|help e|helpformat j|jobs= name=
-		N|nodelist= n|noheader p|parsable P|parsable2 r|partition= S|starttime= s|state= u|user|uid=`).join(
-		newOptionTable(optionIgnored, "L|allclusters X|allocations array M|clusters|cluster= D|duplicates federation local noconvert units= v|verbose"),
+		N|nodelist= n|noheader p|parsable P|parsable2 r|partition= S|starttime= s|state= u|user|uid= noconvert units=`).join(
+		newOptionTable(optionIgnored, "L|allclusters X|allocations array M|clusters|cluster= D|duplicates federation local v|verbose"),
 		newRefusedOptions("use `gang jobs --json`", "json? yaml?"),
 	),
 }
@@ -39,23 +39,31 @@ func getAccountState(job *gangpb.JobSummary) jobState {
 }
 
 func (s *Session) runSacct(ctx context.Context, line commandLine) error {
-	fields := s.listAccountFields()
+	unit := getMemoryUnit(line)
+	if len(unit) > 1 || !strings.Contains(memoryUnits, unit) {
+		return fmt.Errorf("--units: %q is not one of the letters %s", unit, memoryUnits)
+	}
+	fields := s.listAccountFields(unit)
 	if line.has("helpformat") {
 		for _, listed := range fields {
 			fmt.Fprintln(s.Stdout, listed.name)
 		}
 		return nil
 	}
-	format := "jobid,jobname,partition,account,alloccpus,state,exitcode"
+	formats := line.listValues("format")
 	if line.has("brief") {
-		format = "jobid,state,exitcode"
+		formats = append(formats, "jobid,state,exitcode")
 	}
-	columns, formatErr := parseAccountFormat(cmp.Or(strings.Join(line.listValues("format"), ","), format), fields)
-	states, stateErr := parseStates(line.listItems("state"))
+	columns, formatErr := parseAccountFormat(cmp.Or(strings.Join(formats, ","), "jobid,jobname,partition,account,alloccpus,state,exitcode"), fields)
+	states, stateErr := parseStates(line, "state")
 	references, referenceErr := parseJobReferences(line.listValues("jobs"))
 	start, end, windowErr := s.parseTimeWindow(line)
 	if err := cmp.Or(formatErr, stateErr, referenceErr, windowErr); err != nil {
 		return err
+	}
+	// The job's own line stands for that of its script.
+	if index := slices.IndexFunc(references, func(reference jobReference) bool { return reference.step != "" && reference.step != "batch" }); index >= 0 {
+		return fmt.Errorf("%s is a step; steps are not recorded", references[index].text)
 	}
 	cluster, err := s.Connect()
 	if err != nil {
@@ -75,7 +83,7 @@ func (s *Session) runSacct(ctx context.Context, line commandLine) error {
 	jobs = slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool {
 		return states != nil && !slices.ContainsFunc(states, func(state jobState) bool { return s.hadState(job, state, start, end) })
 	})
-	if jobs, err = s.filterJobs(jobs, line, cluster); err != nil {
+	if jobs, err = s.filterJobs(jobs, line, true, cluster); err != nil {
 		return err
 	}
 	return s.writeAccounts(line, columns, jobs)
@@ -160,17 +168,28 @@ func (s *Session) writeAccounts(line commandLine, columns []accountField, jobs [
 	return buffered.Flush()
 }
 
-func (s *Session) listAccountFields() []accountField {
+func (s *Session) listAccountFields(memoryUnit string) []accountField {
 	type summary = *gangpb.JobSummary
 	countCPUs := func(j summary) string { return formatNumber(j.GetRankCount() * j.GetCpusPerRank()) }
 	countNodes := func(j summary) string { return formatNumber(j.GetVmCount()) }
 	getCPUSeconds := func(j summary) int64 { return j.GetRunSeconds() * int64(j.GetRankCount()*j.GetCpusPerRank()) }
+	formatJobMemory := func(j summary) string {
+		return formatMemoryIn(j.GetMemoryBytesPerRank()*uint64(j.GetRankCount()), memoryUnit)
+	}
 	formatResources := func(j summary) string {
-		return fmt.Sprintf("cpu=%s,mem=%s,node=%d", countCPUs(j), formatMemory(j.GetMemoryBytesPerRank()*uint64(j.GetRankCount())), j.GetVmCount())
+		return fmt.Sprintf("cpu=%s,mem=%s,node=%d", countCPUs(j), formatJobMemory(j), j.GetVmCount())
+	}
+	formatIfStarted := func(format func(summary) string, otherwise string) func(summary) string {
+		return func(j summary) string {
+			if j.GetStartTime() == 0 {
+				return otherwise
+			}
+			return format(j)
+		}
 	}
 	fields := []accountField{
 		{"Account", 10, func(j summary) string { return j.GetSlurm().GetAccount() }},
-		{"AllocCPUS", 10, countCPUs}, {"AllocNodes", 10, countNodes}, {"AllocTRES", 10, formatResources},
+		{"AllocCPUS", 10, countCPUs}, {"AllocNodes", 10, formatIfStarted(countNodes, "0")}, {"AllocTRES", 10, formatIfStarted(formatResources, "")},
 		{"Cluster", 10, func(summary) string { return clusterName }},
 		{"Comment", 14, func(j summary) string { return j.GetSlurm().GetComment() }},
 		{"CPUTime", 10, func(j summary) string { return formatClock(getCPUSeconds(j)) }},
@@ -197,7 +216,7 @@ func (s *Session) listAccountFields() []accountField {
 		{"QOS", 10, func(summary) string { return "normal" }},
 		{"Reason", 22, getReasonCode},
 		{"ReqCPUS", 8, countCPUs},
-		{"ReqMem", 10, func(j summary) string { return formatMemory(j.GetMemoryBytesPerRank() * uint64(j.GetRankCount())) }},
+		{"ReqMem", 10, formatJobMemory},
 		{"ReqNodes", 8, countNodes}, {"ReqTRES", 10, formatResources},
 		{"Start", 19, func(j summary) string { return s.formatTime(j.GetStartTime(), "Unknown") }},
 		{"State", 10, func(j summary) string { return getAccountState(j).name }},

@@ -42,6 +42,9 @@ func (s *Session) runSbatch(ctx context.Context, line commandLine) error {
 	if err != nil {
 		return err
 	}
+	if _, isSet := s.getVariable("ENVIRONMENT"); !isSet {
+		request.variables["ENVIRONMENT"] = "BATCH"
+	}
 	common, err := s.buildSpec(ctx, request, script)
 	if err != nil {
 		return err
@@ -130,8 +133,15 @@ func (s *Session) parseRequest(line commandLine, script batchScript) (*batchRequ
 		return nil, err
 	}
 	line = line.prepend(directives)
-	if hasHeaderLine(script.text, "#PBS") && !HasDirectives(script.text) && !line.has("ignore-pbs") {
-		return nil, errors.New("#PBS directives are not supported; add #SBATCH lines, or pass the options with --ignore-pbs")
+	// Slurm applies the directives of these other schedulers.
+	for _, prefix := range []string{"#PBS", "#BSUB", "#SLURM -"} {
+		if !hasHeaderLine(script.text, prefix) || line.has("ignore-pbs") {
+			continue
+		}
+		if prefix = strings.TrimSuffix(prefix, " -"); !HasDirectives(script.text) {
+			return nil, fmt.Errorf("%s directives are not supported; add #SBATCH lines, or pass the options with --ignore-pbs", prefix)
+		}
+		fmt.Fprintf(s.Stderr, "sbatch: warning: the script's %s directives have no effect; --ignore-pbs omits this warning\n", prefix)
 	}
 	return newBatchRequest(line, s.Now)
 }

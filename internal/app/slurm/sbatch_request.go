@@ -12,12 +12,13 @@ import (
 
 var sbatchOptions = newOptionTable(optionApplied, `A|account= a|array= b|begin= D|chdir|workdir= comment= C|constraint= c|cpus-per-task= deadline= d|dependency=
 	e|error= export= h|help H|hold ignore-pbs i|input= J|job-name= mem= mem-per-cpu= N|nodes= n|ntasks= ntasks-per-node|tasks-per-node= open-mode=
-	o|output= parsable p|partition= Q|quiet requeue? no-requeue signal= test-only t|time= W|wait wrap= checkpoint-interval= write=`).join(
-	newOptionTable(optionIgnored, `acctg-freq= batch= cluster-constraint= M|clusters|cluster= contiguous S|core-spec= cores-per-socket=
-		cpu-freq= delay-boot= m|distribution= x|exclude= exclusive? extra= B|extra-node-info= get-user-env? gres= gres-flags= hint= kill-on-invalid-dep=
+	o|output= parsable p|partition= Q|quiet requeue? no-requeue signal= test-only t|time= W|wait wrap= checkpoint-interval= write=
+	sockets-per-node= cores-per-socket= threads-per-core= B|extra-node-info=`).join(
+	newOptionTable(optionIgnored, `acctg-freq= batch= cluster-constraint= M|clusters|cluster= contiguous S|core-spec=
+		cpu-freq= delay-boot= m|distribution= x|exclude= exclusive? extra= get-user-env? gres= gres-flags= hint= kill-on-invalid-dep=
 		L|licenses= mail-type= mail-user= mcs-label= mem-bind= network= nice? k|no-kill? ntasks-per-core= ntasks-per-socket= oom-kill-step?
-		O|overcommit s|oversubscribe prefer= priority= profile= propagate? q|qos= reservation= sockets-per-node= spread-job switches=
-		thread-spec= threads-per-core= time-min= tmp= use-min-nodes v|verbose wait-all-nodes= wckey=`),
+		O|overcommit s|oversubscribe prefer= priority= profile= propagate? q|qos= reservation= spread-job switches=
+		thread-spec= time-min= tmp= use-min-nodes v|verbose wait-all-nodes= wckey=`),
 	refusedResourceOptions,
 )
 
@@ -58,7 +59,7 @@ type batchRequest struct {
 	sharedLogs []string
 	// createsLogDirectories is set if sbatch creates the directories of the logs, instead of the job.
 	createsLogDirectories bool
-	// variables has the SLURM_ variables that follow from the options.
+	// variables has the variables that follow from the options.
 	variables map[string]string
 }
 
@@ -144,6 +145,11 @@ func (r *batchRequest) parseTasks() error {
 	if r.has("cpus-per-task") {
 		r.variables["SLURM_CPUS_PER_TASK"] = r.job.CPUsPerRank.String()
 	}
+	if taskCount == 0 && tasksPerNode == 0 && !r.has("cpus-per-task") {
+		if tasksPerNode, err = r.countNodeThreads(); err != nil {
+			return err
+		}
+	}
 	taskCount = cmp.Or(taskCount, max(minNodeCount, 1)*max(tasksPerNode, 1))
 	if tasksPerNode > 0 && maxNodeCount > 0 && taskCount > tasksPerNode*maxNodeCount {
 		return fmt.Errorf("--ntasks %d exceeds --nodes %d with --ntasks-per-node %d", taskCount, maxNodeCount, tasksPerNode)
@@ -160,6 +166,24 @@ func (r *batchRequest) parseTasks() error {
 	}
 	r.job.RankCount, r.job.RanksPerVM = taskCount, vmSize
 	return nil
+}
+
+// countNodeThreads returns the product of the requested sockets, cores and threads, or 0 if that is 1. Without another count, each is a task.
+func (r *batchRequest) countNodeThreads() (config.Count, error) {
+	product, parts := config.Count(1), strings.Split(r.getValue("extra-node-info")+"::", ":")
+	for index, name := range []string{"sockets-per-node", "cores-per-socket", "threads-per-core"} {
+		// A range counts with its minimum.
+		text, _, _ := strings.Cut(cmp.Or(r.getValue(name), parts[index]), "-")
+		count := config.Count(1)
+		if text != "" && text != "*" && (count.Set(text) != nil || count > 1<<10) {
+			return 0, fmt.Errorf("--%s or --extra-node-info: %q is not a count of at most %d", name, text, 1<<10)
+		}
+		product *= count
+	}
+	if product == 1 {
+		return 0, nil
+	}
+	return product, nil
 }
 
 // selectNodeSize returns the tasks of each node but the last, such that the number of nodes is in the range. tasksPerNode may be 0.
@@ -188,7 +212,7 @@ func (r *batchRequest) parseMemory() error {
 		if size, err = parseMemory(text); err != nil {
 			return fmt.Errorf("--%s: %w", name, err)
 		}
-		r.variables[map[string]string{"mem": "SLURM_MEM_PER_NODE", "mem-per-cpu": "SLURM_MEM_PER_CPU"}[name]] = fmt.Sprint(uint64(size >> 20))
+		r.variables[map[string]string{"mem": "SLURM_MEM_PER_NODE", "mem-per-cpu": "SLURM_MEM_PER_CPU"}[name]] = fmt.Sprint(uint64((size + 1<<20 - 1) >> 20))
 	}
 	if cpuCount := config.Size(r.job.CPUsPerRank); name == "mem" {
 		r.job.MemoryPerRank = max(size/config.Size(r.job.RanksPerVM), 1)

@@ -20,6 +20,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/config"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/host/mpienv"
+	"github.com/gang-cluster/gang/internal/host/step/launcher"
 )
 
 // scriptLauncher is the program of a job of sbatch. Its standard input is the script. Its arguments are an open mode for
@@ -62,7 +63,7 @@ type batchScript struct {
 func (s *Session) buildSpec(ctx context.Context, r *batchRequest, script batchScript) (*gangpb.JobSpec, error) {
 	submitter, job := s.Submitter, *r.job
 	var err error
-	if submitter.Environment, job.Environment, err = s.selectEnvironment(ctx, r.getValue("export")); err != nil {
+	if submitter.Environment, job.Environment, err = s.selectEnvironment(ctx, r.getExport()); err != nil {
 		return nil, fmt.Errorf("--export: %w", err)
 	}
 	submitter.Environment = mpienv.RemoveDefaultThreadCount(submitter.Environment, int(job.CPUsPerRank))
@@ -99,7 +100,11 @@ func (s *Session) listJobVariables(r *batchRequest, jobName string, slurm *gangp
 	variables := []string{
 		"SLURM_JOB_NAME=" + jobName, "SLURM_SUBMIT_DIR=" + s.Submitter.WorkingDirectory, "SLURM_SUBMIT_HOST=" + hostName,
 		"SLURM_JOB_PARTITION=" + cmp.Or(slurm.GetPartition(), defaultPartition), "SLURM_CLUSTER_NAME=" + clusterName,
-		"SLURM_JOB_USER=" + s.getOwnUserName(), fmt.Sprint("SLURM_JOB_UID=", os.Getuid()),
+		"SLURM_JOB_USER=" + s.getOwnUserName(), fmt.Sprint("SLURM_JOB_UID=", os.Getuid()), fmt.Sprint("SLURM_JOB_GID=", os.Getgid()),
+		"SLURM_JOB_QOS=" + cmp.Or(r.getValue("qos"), "normal"),
+	}
+	if r.getValue("dependency") != "" {
+		variables = append(variables, "SLURM_JOB_DEPENDENCY="+r.getValue("dependency"))
 	}
 	if account := slurm.GetAccount(); account != "" {
 		variables = append(variables, "SLURM_JOB_ACCOUNT="+account)
@@ -175,12 +180,20 @@ func addLog(spec *gangpb.JobSpec, pattern string) string {
 	return pattern
 }
 
+// getExport returns the value of --export. An empty one exports nothing.
+func (r *batchRequest) getExport() string {
+	if !r.has("export") {
+		return "ALL"
+	}
+	return r.getValue("export")
+}
+
 // selectEnvironment returns, for a value of --export, the environment that the job inherits, and the variables that it is given besides.
 func (s *Session) selectEnvironment(ctx context.Context, export string) (inherited, requested []string, err error) {
 	own := slices.DeleteFunc(slices.Clone(s.Submitter.Environment), allocationVariables.MatchString)
 	// As in Slurm, its settings pass whatever export says.
 	requested = slices.DeleteFunc(slices.Clone(own), func(entry string) bool { return !strings.HasPrefix(entry, "SLURM_") })
-	items, variables := splitExport(cmp.Or(export, "ALL")), parseVariables(own)
+	items, variables := launcher.SplitExport(export), parseVariables(own)
 	mode := ""
 	if index := slices.IndexFunc(items, func(item string) bool { return slices.Contains([]string{"ALL", "NONE", "NIL"}, strings.ToUpper(item)) }); index >= 0 {
 		mode = strings.ToUpper(items[index])
@@ -196,6 +209,10 @@ func (s *Session) selectEnvironment(ctx context.Context, export string) (inherit
 			requested = append(requested, name+"="+value)
 		}
 	}
+	// The steps of the job select their variables in the same way. With ALL, the job has the given ones already.
+	if export != "ALL" {
+		requested = append(requested, "SLURM_EXPORT_ENV="+cmp.Or(mode, export, "NONE"))
+	}
 	switch mode {
 	case "ALL":
 		return own, requested, nil
@@ -208,25 +225,6 @@ func (s *Session) selectEnvironment(ctx context.Context, export string) (inherit
 		inherited = append(inherited, config.ClientPathVariable+"="+path)
 	}
 	return inherited, requested, err
-}
-
-// splitExport splits text at the commas that are not between quotes, and removes the quotes. The result is not empty.
-func splitExport(text string) []string {
-	items := []string{""}
-	var quote rune
-	for _, character := range text {
-		switch {
-		case character == quote && quote != 0:
-			quote = 0
-		case quote == 0 && (character == '"' || character == '\''):
-			quote = character
-		case quote == 0 && character == ',':
-			items = append(items, "")
-		default:
-			items[len(items)-1] += string(character)
-		}
-	}
-	return items
 }
 
 // readLoginEnvironment returns the variables of a new login shell of the caller, whose own are given.

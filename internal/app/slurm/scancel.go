@@ -43,16 +43,15 @@ func (s *Session) runScancel(ctx context.Context, line commandLine) error {
 		signal, err = config.ParseSignal(text)
 		return err
 	})
-	states, stateErr := parseStates(line.listItems("state"))
+	states, stateErr := parseStates(line, "state")
 	references, referenceErr := parseJobReferences(line.operands)
 	if err := cmp.Or(signalErr, stateErr, referenceErr); err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(references, func(reference jobReference) bool { return reference.hasStep }); index >= 0 {
+	if index := slices.IndexFunc(references, func(reference jobReference) bool { return reference.step != "" }); index >= 0 {
 		return fmt.Errorf("%s is a step; only whole jobs can be canceled, and --signal reaches all their steps", references[index].text)
 	}
-	// An empty value, as from an unset shell variable, must not select every job.
-	hasFilter := line.has("me") || slices.ContainsFunc([]string{"account", "name", "nodelist", "partition", "state", "user"}, func(name string) bool { return len(line.listItems(name)) > 0 })
+	hasFilter := line.has("me") || slices.ContainsFunc(append([]string{"state"}, filterOptions...), func(name string) bool { return line.getValue(name) != "" })
 	if len(references) == 0 && !hasFilter {
 		return errors.New("no job is specified")
 	}
@@ -68,10 +67,14 @@ func (s *Session) runScancel(ctx context.Context, line commandLine) error {
 	var result error
 	for _, reference := range references {
 		// As in Slurm, it is no failure to cancel a job that is gone.
-		if len(reference.selectJobs(jobs)) == 0 && !line.has("quiet") {
-			if s.printJobError(reference.text, errInvalidJobID); !isCancellation {
-				result = ExitCode(1)
-			}
+		if slices.ContainsFunc(reference.selectJobs(jobs), func(job *gangpb.JobSummary) bool { return isCancellation || !job.GetState().IsFinal() }) {
+			continue
+		}
+		if !line.has("quiet") {
+			s.printJobError(reference.text, errInvalidJobID)
+		}
+		if !isCancellation {
+			result = ExitCode(1)
 		}
 	}
 	if len(references) == 0 && !line.has("user") {
@@ -81,7 +84,7 @@ func (s *Session) runScancel(ctx context.Context, line commandLine) error {
 	jobs = slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool {
 		return job.GetState().IsFinal() && (!isCancellation || job.GetCause() != gangpb.CauseDependencyFailed)
 	})
-	if jobs, err = s.filterJobs(filterStates(jobs, states, getJobState), line, cluster); err != nil {
+	if jobs, err = s.filterJobs(filterStates(jobs, states, getJobState), line, false, cluster); err != nil {
 		return err
 	}
 	return cmp.Or(s.stopJobs(jobs, func(job *gangpb.JobSummary) error {

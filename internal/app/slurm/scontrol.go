@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -43,19 +44,8 @@ func (s *Session) runScontrol(ctx context.Context, line commandLine) error {
 		return s.showConfig()
 	case "show job", "show jobs", "show jobid":
 		return s.showJobs(ctx, words, line.has("oneliner"))
-	case "hold", "uhold", "suspend":
-		return s.changeJobs(ctx, words, func(cluster Cluster, job *gangpb.JobSummary) (err error) {
-			// A hold does not stop a job that has started.
-			if command == "suspend" || getJobState(job) == statePending {
-				_, err = cluster.SuspendJob(ctx, &gangpb.JobRequest{Job: job.GetId()})
-			}
-			return err
-		})
-	case "release", "resume":
-		return s.changeJobs(ctx, words, func(cluster Cluster, job *gangpb.JobSummary) error {
-			_, err := cluster.ResumeJob(ctx, &gangpb.JobRequest{Job: job.GetId()})
-			return err
-		})
+	case "hold", "uhold", "release", "suspend", "resume":
+		return s.changeJobs(ctx, command, words)
 	case "update":
 		return s.updateJobs(ctx, words)
 	case "ping":
@@ -74,8 +64,15 @@ func (s *Session) showHostList(command string, lists []string) error {
 		}
 		lists = []string{list}
 	}
+	if command != "show hostnames" && command != "show hostname" && strings.HasPrefix(lists[0], "/") {
+		contents, err := os.ReadFile(lists[0])
+		if err != nil {
+			return err
+		}
+		lists = strings.Fields(string(contents))
+	}
 	names, err := expandHostLists(lists)
-	if err != nil {
+	if err != nil || len(names) == 0 {
 		return err
 	}
 	text := strings.Join(names, "\n")
@@ -152,17 +149,35 @@ func (s *Session) requeueJobs(ctx context.Context, lists []string) error {
 	return nil
 }
 
-// changeJobs calls change for each selected job that has not ended.
-func (s *Session) changeJobs(ctx context.Context, lists []string, change func(Cluster, *gangpb.JobSummary) error) error {
+// findUnfinishedJobs is findSpecifiedJobs without the jobs that have ended.
+func (s *Session) findUnfinishedJobs(ctx context.Context, lists []string) (Cluster, []*gangpb.JobSummary, error) {
 	cluster, jobs, err := s.findSpecifiedJobs(ctx, lists)
+	if jobs = slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool { return job.GetState().IsFinal() }); err == nil && len(jobs) == 0 {
+		err = errors.New("the job has already ended")
+	}
+	return cluster, jobs, err
+}
+
+// changeJobs applies hold, uhold, release, suspend or resume. A hold does not stop a running job, and the last two need one that has started.
+func (s *Session) changeJobs(ctx context.Context, command string, lists []string) error {
+	cluster, jobs, err := s.findUnfinishedJobs(ctx, lists)
 	if err != nil {
 		return err
 	}
-	if jobs = slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool { return job.GetState().IsFinal() }); len(jobs) == 0 {
-		return errors.New("the job has already ended")
+	change := cluster.SuspendJob
+	if command == "release" || command == "resume" {
+		change = cluster.ResumeJob
+	}
+	switch firstID := formatJobID(jobs[0]); command {
+	case "hold", "uhold":
+		jobs = filterStates(jobs, []jobState{statePending}, getJobState)
+	case "suspend", "resume":
+		if jobs = slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool { return job.GetStartTime() == 0 }); len(jobs) == 0 {
+			return fmt.Errorf("job %s has not started; use hold and release", firstID)
+		}
 	}
 	for _, job := range jobs {
-		if err := change(cluster, job); err != nil {
+		if _, err := change(ctx, &gangpb.JobRequest{Job: job.GetId()}); err != nil {
 			return err
 		}
 	}
@@ -177,6 +192,10 @@ func (s *Session) updateJobs(ctx context.Context, assignments []string) error {
 		case "job", "jobid":
 			lists = append(lists, value)
 		case "timelimit":
+			// Here -1 would not mean that there is no limit.
+			if strings.HasPrefix(value, "+") || strings.HasPrefix(value, "-") {
+				return fmt.Errorf("the relative TimeLimit %s is not supported; give the whole limit, or UNLIMITED", value)
+			}
 			parsed, err := parseTimeLimit(value)
 			if err != nil {
 				return err
@@ -186,10 +205,14 @@ func (s *Session) updateJobs(ctx context.Context, assignments []string) error {
 			return fmt.Errorf("update of %s is not supported; only TimeLimit can change, and `gang update` changes the priority and memory", key)
 		}
 	}
-	return s.changeJobs(ctx, lists, func(cluster Cluster, job *gangpb.JobSummary) error {
-		_, err := cluster.UpdateJob(ctx, &gangpb.UpdateJobRequest{Job: job.GetId(), TimeLimit: limit})
-		return err
-	})
+	if limit == nil {
+		return errors.New("no change is specified")
+	}
+	cluster, jobs, err := s.findUnfinishedJobs(ctx, lists)
+	for index := 0; index < len(jobs) && err == nil; index++ {
+		_, err = cluster.UpdateJob(ctx, &gangpb.UpdateJobRequest{Job: jobs[index].GetId(), TimeLimit: limit})
+	}
+	return err
 }
 
 func (s *Session) showJobs(ctx context.Context, lists []string, isOneLine bool) error {

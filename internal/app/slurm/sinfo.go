@@ -16,8 +16,8 @@ import (
 var sinfoCommand = &Command{
 	Name: "sinfo", printsTimes: true, Summary: "List the hosts, as one partition", run: (*Session).runSinfo,
 	variables: map[string]string{"SINFO_FORMAT": "format"},
-	options: newOptionTable(optionApplied, "o|format= O|Format= N|Node n|nodes= h|noheader p|partition= t|states= s|summarize R|list-reasons").join(
-		newOptionTable(optionIgnored, "a|all M|clusters|cluster= e|exact federation hide local l|long noconvert S|sort= v|verbose"),
+	options: newOptionTable(optionApplied, "o|format= O|Format= N|Node n|nodes= h|noheader p|partition= t|states= s|summarize R|list-reasons l|long").join(
+		newOptionTable(optionIgnored, "a|all M|clusters|cluster= e|exact federation hide local noconvert S|sort= v|verbose"),
 		newRefusedOptions("use `gang hosts`", "json? yaml? d|dead r|responding i|iterate="),
 	),
 }
@@ -60,16 +60,31 @@ func getHostReason(host *gangpb.Host) string {
 // hostGroup is the hosts of one line.
 type hostGroup []*gangpb.Host
 
-func (s *Session) runSinfo(ctx context.Context, line commandLine) error {
-	format := "%#P %.5a %.10l %.6D %.6t %N"
-	if line.has("list-reasons") {
-		format = "%20E %9u %19H %N"
-	} else if line.has("Node") {
-		format = "%#N %.6D %#P %6t"
-	} else if line.has("summarize") {
-		format = "%#P %.5a %.10l %.16F  %N"
+func selectHostFormat(line commandLine) string {
+	switch isLong := line.has("long"); {
+	case line.has("list-reasons") && isLong:
+		return "%20E %12u %19H %6t %N"
+	case line.has("list-reasons"):
+		return "%20E %9u %19H %N"
+	case line.has("Node") && isLong:
+		return "%#N  %.6D %.9P %.11T %4c %.8z %.6m %.8d %.6w %.8f %20E"
+	case line.has("Node"):
+		return "%#N  %.6D %.9P %6t"
+	case line.has("summarize"):
+		return "%#P %.5a %.10l %.16F %N"
+	case isLong:
+		return "%#P %.5a %.10l %.10s %.4r %.8h %.10g %.6D %.11T %N"
 	}
-	columns, err := parseColumns(line, format, s.listHostFields(line.listItems("partition")))
+	return "%#P %.5a %.10l %.6D %.6t %N"
+}
+
+// matches reports whether a value of --states selects the state.
+func (h hostState) matches(name string) bool {
+	return name == h.name || name == h.code || h.name == "mixed" && (name == "alloc" || name == "allocated") || h.name == "draining" && name == "drain"
+}
+
+func (s *Session) runSinfo(ctx context.Context, line commandLine) error {
+	columns, err := parseColumns(line, selectHostFormat(line), s.listHostFields(line.listItems("partition")))
 	if err != nil {
 		return err
 	}
@@ -89,8 +104,9 @@ func (s *Session) runSinfo(ctx context.Context, line commandLine) error {
 	hosts := slices.DeleteFunc(response.GetHosts(), func(host *gangpb.Host) bool {
 		state := getHostState(host)
 		return line.has("list-reasons") && getHostReason(host) == "" || len(names) > 0 && !slices.Contains(names, host.GetDescription().GetName()) ||
-			len(states) > 0 && !slices.Contains(states, state.name) && !slices.Contains(states, state.code)
+			len(states) > 0 && !slices.Contains(states, "all") && !slices.ContainsFunc(states, state.matches)
 	})
+	s.printLongHeader(line)
 	return writeColumns(s.Stdout, columns, groupHosts(hosts, columns, line.has("Node")), !line.has("noheader"))
 }
 
@@ -147,6 +163,13 @@ func (s *Session) listHostFields(partitions []string) []field[hostGroup] {
 		{'R', "PartitionName", "PARTITION", constant(partition)},
 		{'a', "Available", "AVAIL", constant("up")},
 		{'l', "Time", "TIMELIMIT", constant("infinite")},
+		{'s', "Size", "JOB_SIZE", constant("1-infinite")},
+		{'r', "Root", "ROOT", constant("no")},
+		{'h', "OverSubscribe", "OVERSUBSCRIBE", constant("NO")},
+		{'g', "Groups", "GROUPS", constant("all")},
+		{'d', "Disk", "TMP_DISK", constant("0")},
+		{'w', "Weight", "WEIGHT", constant("1")},
+		{'z', "SocketCoreThread", "S:C:T", func(g hostGroup) string { return formatNumber(g[0].GetDescription().GetReservedCpuCount()) + ":1:1" }},
 		{'G', "Gres", "GRES", constant("(null)")},
 		{'f', "Features", "AVAIL_FEATURES", func(g hostGroup) string {
 			return cmp.Or(strings.Join(g[0].GetDescription().GetLabels(), ","), "(null)")

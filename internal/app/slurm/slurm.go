@@ -15,6 +15,7 @@ import (
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/app/jobspec"
+	"github.com/gang-cluster/gang/internal/host/step/launcher"
 )
 
 const (
@@ -123,7 +124,7 @@ func (s *Session) parseOptionVariables(table optionTable, names map[string]strin
 		}
 		word := "--" + name + "=" + value
 		if option, _ := table.findLong(name); option.argument != argumentRequired {
-			if word = "--" + name; !isEnabled(value) {
+			if word = "--" + name; !launcher.IsEnabled(value) {
 				continue
 			}
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/app/jobspec"
+	"github.com/gang-cluster/gang/internal/host/step/launcher"
 )
 
 var exampleNow = time.Date(2027, 3, 10, 14, 30, 0, 0, time.UTC)
@@ -293,7 +294,8 @@ func TestCommandLineOverridesVariablesAndDirectives(t *testing.T) {
 }
 
 func TestExportSelectsVariables(t *testing.T) {
-	for export, expected := range map[string]string{"ALL": "A=1 B=2", "NONE": "", "NIL": "", `A,C=\"x,y\",D`: "A=1 C=x,y", "ALL,B=3": "A=1 B=3"} {
+	for export, expected := range map[string]string{"ALL": "A=1 B=2", "NONE": "", "NIL": "", `A,\"C=x,y\",D`: "A=1 C=x,y",
+		`C=\"x,y\"`: `C="x,y"`, `C=it\'s`: "C=it's", "": "", "ALL,B=3": "A=1 B=3"} {
 		spec := submitScript(t, t.TempDir(), "A=1 B=2 sbatch --export="+export, "#!/bin/sh\n").specs[0]
 		if actual := strings.Join(slices.DeleteFunc(spec.GetEnvironment(), func(entry string) bool { return entry[1] != '=' }), " "); actual != expected {
 			t.Errorf("--export=%s gives %q, expected %q", export, actual, expected)
@@ -437,7 +439,7 @@ func FuzzValues(f *testing.F) {
 		_, _ = parseMemory(text)
 		_, _ = parseJobReferences([]string{text})
 		_, _, _ = parseDependencies(text)
-		_, _ = splitExport(text), expandFilename(text, patternValues{})
+		_, _ = launcher.SplitExport(text), expandFilename(text, patternValues{})
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -14,8 +15,8 @@ import (
 var squeueCommand = &Command{
 	Name: "squeue", printsTimes: true, Summary: "List the jobs in the queue", operands: "[JOB,...]", variables: squeueVariables, run: (*Session).runSqueue,
 	options: newOptionTable(optionApplied, `A|account= r|array o|format= O|Format= j|jobs? l|long me n|name= w|nodelist= h|noheader
-		p|partition= S|sort= start t|states= u|user|users=`).join(
-		newOptionTable(optionIgnored, "a|all M|clusters|cluster= federation hide local noconvert only-job-state P|priority sibling v|verbose"),
+		p|partition= noconvert S|sort= start t|states= u|user|users=`).join(
+		newOptionTable(optionIgnored, "a|all M|clusters|cluster= federation hide local only-job-state P|priority sibling v|verbose"),
 		newRefusedOptions("steps are not listed", "s|steps?"), newRefusedOptions("use watch(1), or `gang top`", "i|iterate="),
 		newRefusedOptions("use `gang jobs --json`", "json? yaml?"),
 	),
@@ -34,14 +35,16 @@ type queueRow struct {
 }
 
 func (s *Session) runSqueue(ctx context.Context, line commandLine) error {
-	format, stateNames, fields := "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R", line.listItems("states"), s.listQueueFields()
+	format, fields := "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R", s.listQueueFields(line)
 	if line.has("start") {
-		format, stateNames = "%.18i %.9P %.8j %.8u %.2t %.19S %.6D %20Y %R", []string{statePending.name}
+		if format = "%.18i %.9P %.8j %.8u %.2t %.19S %.6D %20Y %R"; !line.has("states") {
+			line.settings = append(line.settings, setting{"states", statePending.name})
+		}
 	} else if line.has("long") {
 		format = "%.18i %.9P %.8j %.8u %.8T %.10M %.9l %.6D %R"
 	}
 	columns, formatErr := parseColumns(line, format, fields)
-	states, stateErr := parseStates(stateNames)
+	states, stateErr := parseStates(line, "states")
 	references, referenceErr := parseJobReferences(append(line.listValues("jobs"), line.operands...))
 	if err := cmp.Or(formatErr, stateErr, referenceErr); err != nil {
 		return err
@@ -50,23 +53,31 @@ func (s *Session) runSqueue(ctx context.Context, line commandLine) error {
 	if err != nil {
 		return err
 	}
-	jobs, err := fetchJobs(ctx, cluster, references, len(references)+len(stateNames) == 0)
+	jobs, err := fetchJobs(ctx, cluster, references, len(references) == 0 && !line.has("states"))
 	if err != nil {
 		return err
 	}
 	if len(references) == 1 && len(jobs) == 0 {
-		return errInvalidJobID
+		// An array that lacks the index is no error.
+		if tasks, err := fetchJobs(ctx, cluster, []jobReference{{number: references[0].number}}, false); len(tasks) == 0 {
+			return cmp.Or(err, errInvalidJobID)
+		}
 	}
-	if len(stateNames) == 0 {
+	// An empty list, as from an unset shell variable, selects no job.
+	if len(references) == 0 && len(line.operands) > 0 {
+		jobs = nil
+	}
+	if !line.has("states") {
 		jobs = slices.DeleteFunc(jobs, hasEnded)
 	}
-	if jobs, err = s.filterJobs(filterStates(jobs, states, getJobState), line, cluster); err != nil {
+	if jobs, err = s.filterJobs(filterStates(jobs, states, getJobState), line, true, cluster); err != nil {
 		return err
 	}
 	rows := buildQueueRows(jobs, !line.has("array"))
 	if err := sortRows(rows, line.listItems("sort"), fields); err != nil {
 		return err
 	}
+	s.printLongHeader(line)
 	return writeColumns(s.Stdout, columns, rows, !line.has("noheader"))
 }
 
@@ -86,6 +97,27 @@ func buildQueueRows(jobs []*gangpb.JobSummary, combinesTasks bool) []*queueRow {
 	return rows
 }
 
+// queueOrders has the fields whose text does not have the order of their values.
+var queueOrders = map[byte]func(first, second *queueRow) int{
+	'i': func(first, second *queueRow) int {
+		return cmp.Or(cmp.Compare(first.getArrayNumber(), second.getArrayNumber()), cmp.Compare(first.GetSlurm().GetArray().GetIndex(), second.GetSlurm().GetArray().GetIndex()))
+	},
+	'm': func(first, second *queueRow) int {
+		return cmp.Compare(getNodeMemory(first.JobSummary), getNodeMemory(second.JobSummary))
+	},
+	'l': func(first, second *queueRow) int { return cmp.Compare(first.getTimeLimit(), second.getTimeLimit()) },
+	'L': func(first, second *queueRow) int {
+		return cmp.Compare(first.getTimeLimit()-first.GetRunSeconds(), second.getTimeLimit()-second.GetRunSeconds())
+	},
+}
+
+// getArrayNumber returns the job's own number outside an array.
+func (r *queueRow) getArrayNumber() uint64 {
+	return cmp.Or(r.GetSlurm().GetArray().GetJobNumber(), r.GetNumber())
+}
+
+func (r *queueRow) getTimeLimit() int64 { return cmp.Or(r.GetTimeLimitSeconds(), math.MaxInt64) }
+
 // sortRows applies keys of the form [+|-]LETTER. Rows are otherwise in the order of submission.
 func sortRows(rows []*queueRow, keys []string, fields []field[*queueRow]) error {
 	for _, key := range slices.Backward(keys) {
@@ -94,20 +126,26 @@ func sortRows(rows []*queueRow, keys []string, fields []field[*queueRow]) error 
 		if index < 0 {
 			return fmt.Errorf("--sort: the field %q is unknown or not supported", key)
 		}
-		values := make(map[*queueRow]string, len(rows))
-		for _, row := range rows {
-			values[row] = fields[index].format(row)
+		compare := queueOrders[letter[0]]
+		if compare == nil {
+			values := make(map[*queueRow]string, len(rows))
+			for _, row := range rows {
+				values[row] = fields[index].format(row)
+			}
+			// These are numbers and durations, of which the longer is the greater.
+			isNumeric := strings.Contains("ACDFGKMQU", letter)
+			compare = func(first, second *queueRow) int {
+				if order := cmp.Compare(len(values[first]), len(values[second])); isNumeric && order != 0 {
+					return order
+				}
+				return strings.Compare(values[first], values[second])
+			}
 		}
-		// These are numbers and durations, of which the longer is the greater.
-		isNumeric := strings.Contains("AiCDFKlLMQU", letter)
 		slices.SortStableFunc(rows, func(first, second *queueRow) int {
 			if key[0] == '-' {
-				first, second = second, first
+				return compare(second, first)
 			}
-			if order := cmp.Compare(len(values[first]), len(values[second])); isNumeric && order != 0 {
-				return order
-			}
-			return strings.Compare(values[first], values[second])
+			return compare(first, second)
 		})
 	}
 	return nil
@@ -162,15 +200,13 @@ func getNodeMemory(job *gangpb.JobSummary) uint64 {
 	return job.GetMemoryBytesPerRank() * uint64((job.GetRankCount()+vmCount-1)/vmCount)
 }
 
-func (s *Session) listQueueFields() []field[*queueRow] {
+func (s *Session) listQueueFields(line commandLine) []field[*queueRow] {
 	const null = "(null)"
 	constant := func(text string) func(*queueRow) string { return func(*queueRow) string { return text } }
 	return []field[*queueRow]{
 		{'i', "JobArrayID", "JOBID", (*queueRow).formatID},
 		{'A', "JobID", "JOBID", func(r *queueRow) string { return formatNumber(r.GetNumber()) }},
-		{'F', "ArrayJobID", "ARRAY_JOB_ID", func(r *queueRow) string {
-			return formatNumber(cmp.Or(r.GetSlurm().GetArray().GetJobNumber(), r.GetNumber()))
-		}},
+		{'F', "ArrayJobID", "ARRAY_JOB_ID", func(r *queueRow) string { return formatNumber(r.getArrayNumber()) }},
 		{'K', "ArrayTaskID", "ARRAY_TASK_ID", (*queueRow).formatIndexes},
 		{'j', "Name", "NAME", (*queueRow).GetName},
 		{'P', "Partition", "PARTITION", func(r *queueRow) string { return getPartition(r.JobSummary) }},
@@ -190,7 +226,7 @@ func (s *Session) listQueueFields() []field[*queueRow] {
 		{'C', "NumCPUs", "CPUS", func(r *queueRow) string { return formatNumber(r.GetRankCount() * r.GetCpusPerRank()) }},
 		{0, "NumTasks", "TASKS", func(r *queueRow) string { return formatNumber(r.GetRankCount()) }},
 		{0, "cpus-per-task", "CPUS_PER_TASK", func(r *queueRow) string { return formatNumber(r.GetCpusPerRank()) }},
-		{'m', "MinMemory", "MIN_MEMORY", func(r *queueRow) string { return formatMemory(getNodeMemory(r.JobSummary)) }},
+		{'m', "MinMemory", "MIN_MEMORY", func(r *queueRow) string { return formatMemoryIn(getNodeMemory(r.JobSummary), getMemoryUnit(line)) }},
 		{'M', "TimeUsed", "TIME", func(r *queueRow) string { return formatShortClock(r.GetRunSeconds()) }},
 		{'l', "TimeLimit", "TIME_LIMIT", func(r *queueRow) string {
 			return formatLimited(r.JobSummary, r.GetTimeLimitSeconds(), formatShortClock)

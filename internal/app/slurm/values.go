@@ -96,10 +96,11 @@ func parseArray(text string) (array taskArray, err error) {
 				return array, fmt.Errorf("the array has more than %d tasks", maxArrayTaskCount)
 			}
 		}
-		if array.step = uint32(step); strings.Contains(ranges, ",") {
-			array.step = 1
+		if match[3] != "" {
+			array.step = cmp.Or(array.step, uint32(step))
 		}
 	}
+	array.step = max(array.step, 1)
 	array.indexes = slices.Sorted(maps.Keys(isIndex))
 	return array, nil
 }
@@ -110,7 +111,8 @@ type jobReference struct {
 	number uint64
 	// indexes is nil unless the reference has the form NUMBER_INDEX or NUMBER_[INDEXES].
 	indexes []uint32
-	hasStep bool
+	// step follows the dot, and is "" for a whole job.
+	step string
 }
 
 var jobReferencePattern = regexp.MustCompile(`^(\d{1,18})(?:_(\d+|\[[^]]+\]|\*))?(\.\w+)?$`)
@@ -120,7 +122,7 @@ func parseJobReference(text string) (jobReference, error) {
 	if match == nil {
 		return jobReference{}, fmt.Errorf("%w: %q is not a number, or NUMBER_INDEX", errInvalidJobID, text)
 	}
-	reference := jobReference{text: text, hasStep: match[3] != ""}
+	reference := jobReference{text: text, step: strings.TrimPrefix(match[3], ".")}
 	reference.number, _ = strconv.ParseUint(match[1], 10, 64) // The pattern has checked it.
 	if match[2] == "" || match[2] == "*" {
 		return reference, nil

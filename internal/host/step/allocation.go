@@ -128,7 +128,7 @@ func (a Allocation) BuildScriptEnvironment(jobEnvironment []string) []string {
 	defaults := slices.Concat(guest.BuildEnvironment(0), mpienv.BuildSingletonEnvironment(a.CPUsPerSlot), formatSlurmVariables(map[string]any{
 		"JOB_ID JOBID": a.JobNumber, "JOB_NAME": a.JobName, "NTASKS NPROCS": a.SlotCount, "NNODES JOB_NUM_NODES": len(nodes),
 		"NODELIST JOB_NODELIST": launcher.FormatNodes(a.Layout, nodes), "TASKS_PER_NODE": formatCounts(slotCounts),
-		"JOB_CPUS_PER_NODE": formatCounts(cpuCounts), "CPUS_ON_NODE": cpuCounts[0], "PROCID LOCALID NODEID": 0,
+		"JOB_CPUS_PER_NODE": formatCounts(cpuCounts), "CPUS_ON_NODE": cpuCounts[0], "PROCID LOCALID NODEID GTIDS": 0,
 	}), []string{"SLURMD_NODENAME=" + a.getNodeName(0), "PATH=" + launcher.DefaultSearchPath, defaultTemporaryDirectory})
 	environment := guestprogram.MergeEnvironment(mpienv.MarkDefaultThreadCount(defaults, jobEnvironment), jobEnvironment)
 	return launcher.SetVariables(environment, "PATH="+CommandDirectory+":"+launcher.GetVariable(environment, "PATH"))

@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"sync"
+
+	"github.com/gang-cluster/gang/internal/host/step/launcher"
 )
 
 // maxLineBytes bounds what line buffering holds back.
@@ -15,7 +17,9 @@ type outputStream struct {
 	destination    io.Writer
 	label          string
 	isLineBuffered bool
-	pending        []byte
+	// endsLastLine adds a missing newline at the end, so that another label does not follow in the same line.
+	endsLastLine bool
+	pending      []byte
 	// isInLine is set if the last byte written was no newline.
 	isInLine bool
 }
@@ -23,12 +27,18 @@ type outputStream struct {
 func (o *outputStream) write(data []byte) error {
 	o.pending = append(o.pending, data...)
 	if !o.isLineBuffered || len(o.pending) >= maxLineBytes {
-		return o.flush()
+		return o.writePrefix(len(o.pending))
 	}
 	return o.writePrefix(bytes.LastIndexByte(o.pending, '\n') + 1)
 }
 
-func (o *outputStream) flush() error { return o.writePrefix(len(o.pending)) }
+// flush follows the last write.
+func (o *outputStream) flush() error {
+	if o.endsLastLine && o.label != "" && (len(o.pending) > 0 || o.isInLine) {
+		o.pending = append(o.pending, '\n')
+	}
+	return o.writePrefix(len(o.pending))
+}
 
 func (o *outputStream) writePrefix(length int) error {
 	if length == 0 {
@@ -69,6 +79,7 @@ func (s *placedStep) openOutputs(standardStreams [3]*os.File) (streams [][2]*out
 			}
 			streams[rank][index] = &outputStream{
 				destination: destination, label: s.expandPattern(stream.Label, rank), isLineBuffered: s.IsLineBuffered || stream.Label != "",
+				endsLastLine: s.Dialect == launcher.Slurm,
 			}
 		}
 	}
@@ -97,7 +108,7 @@ func (s *taskSpec) openSlotOutput(index int) *outputStream {
 		return nil
 	}
 	output := s.SlotOutputs[index]
-	return &outputStream{destination: [...]*os.File{1: os.Stdout, 2: os.Stderr}[output.Descriptor], label: output.Label, isLineBuffered: output.IsLineBuffered}
+	return &outputStream{destination: [...]*os.File{1: os.Stdout, 2: os.Stderr}[output.Descriptor], label: output.Label, isLineBuffered: output.IsLineBuffered, endsLastLine: true}
 }
 
 // inputChunk is a part of standard input. Each task follows the list at its own pace, so one that

@@ -101,8 +101,11 @@ func (s *placedStep) listStepVariables() []string {
 		return nil
 	}
 	values := map[string]any{
-		"STEP_ID STEPID": s.StepNumber, "NTASKS NPROCS STEP_NUM_TASKS": len(s.TaskSlots), "NNODES STEP_NUM_NODES": len(s.nodes),
+		"STEP_ID STEPID": s.StepNumber, "STEP_NUM_TASKS": len(s.TaskSlots), "STEP_NUM_NODES": len(s.nodes),
 		"STEP_NODELIST": launcher.FormatNodes(s.allocation.Layout, s.nodes), "TASKS_PER_NODE STEP_TASKS_PER_NODE": formatCounts(s.nodeTaskCounts),
+	}
+	if !s.KeepsJobCounts {
+		values["NTASKS NPROCS"], values["NNODES"] = len(s.TaskSlots), len(s.nodes)
 	}
 	if s.Request.CPUsPerTask > 0 {
 		values["CPUS_PER_TASK"] = s.Request.CPUsPerTask

@@ -73,6 +73,8 @@ type Step struct {
 	Dialect  Dialect
 	Programs []Program
 	Request  slots.Request
+	// KeepsJobCounts leaves the variables with the numbers of tasks and nodes as the launcher has them.
+	KeepsJobCounts bool
 	// Reply, if set, is printed instead of running anything.
 	Reply string
 

@@ -64,7 +64,7 @@ func TestPrograms(t *testing.T) {
 		{Slurm, "-l --export=ALL -n 3 --cpus-per-task=2 --hint=nomultithread --distribution=block:block --mpi=pmi2 --mem=0 model", "3 model"},
 		{Slurm, "-lun1 --cpu-bind=q --chd sub --exclusive model", "1 model in /run/sub"},
 		{Slurm, "-N1 model", "4 model"},
-		{Slurm, "-N 1-4 --ntasks-per-node 1 model", "2 model"},
+		{Slurm, "-N 1-4 --ntasks-per-node 1 model", "2 model with SLURM_NTASKS_PER_NODE=1"},
 		{Slurm, "--export=NONE -n 1 model", "1 model with SLURM_NTASKS=8"},
 		{Slurm, "--export=ALL,B=2 -n 1 model", "1 model with B=2"},
 		{Slurm, "--het-group=0 -n 2 ocean : --het-group=1 -n 1 server", "2 ocean; 1 server"},

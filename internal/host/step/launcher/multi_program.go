@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kballard/go-shellquote"
-
 	"github.com/gang-cluster/gang/internal/base/hostlist"
 )
 
@@ -18,9 +16,9 @@ func (c Caller) readMultiProgramFile(common Program) ([]Program, error) {
 		return nil, err
 	}
 	programs := make([]Program, common.TaskCount)
-	for lineIndex, line := range lines {
-		words, err := shellquote.Split(line)
-		if err != nil || len(words) < 2 {
+	for lineIndex, line := range joinContinuedLines(lines) {
+		words, isComplete := splitProgramLine(line, 0, 0)
+		if !isComplete || len(words) < 2 {
 			return nil, fmt.Errorf("line %q does not have the form TASKS PROGRAM [ARGUMENT...]", line)
 		}
 		tasks, err := listLineTasks(words[0], programs)
@@ -29,11 +27,8 @@ func (c Caller) readMultiProgramFile(common Program) ([]Program, error) {
 		}
 		for offset, task := range tasks {
 			program := common
+			words, _ = splitProgramLine(line, task, offset)
 			program.Arguments, program.TaskCount, program.Index = slices.Concat(words[1:], common.Arguments[1:]), 1, common.Index+lineIndex
-			replacer := strings.NewReplacer("%t", strconv.Itoa(task), "%o", strconv.Itoa(offset))
-			for index, word := range words[1:] {
-				program.Arguments[index] = replacer.Replace(word)
-			}
 			programs[task] = program
 		}
 	}
@@ -41,6 +36,52 @@ func (c Caller) readMultiProgramFile(common Program) ([]Program, error) {
 		return nil, fmt.Errorf("it has no program for task %d of %d", task, len(programs))
 	}
 	return programs, nil
+}
+
+// joinContinuedLines appends the next line to one that ends with an odd number of backslashes.
+func joinContinuedLines(lines []string) (joined []string) {
+	prefix := ""
+	for index, line := range lines {
+		if backslashCount := len(line) - len(strings.TrimRight(line, `\`)); backslashCount%2 == 1 && index < len(lines)-1 {
+			prefix += line[:len(line)-1] + " "
+		} else {
+			joined, prefix = append(joined, prefix+line), ""
+		}
+	}
+	return joined
+}
+
+// splitProgramLine splits line at white space, and replaces %t and %o. Only single quotes and backslashes protect characters: a double quote is text.
+func splitProgramLine(line string, task, offset int) (words []string, isComplete bool) {
+	var word []byte
+	isInWord, isQuoted := false, false
+	for index := 0; index < len(line); index++ {
+		character, rest := line[index], line[index+1:]
+		switch {
+		case character == '\'':
+			isQuoted = !isQuoted
+		case isQuoted:
+			word = append(word, character)
+		case character == ' ' || character == '\t':
+			if isInWord {
+				words, word, isInWord = append(words, string(word)), nil, false
+			}
+			continue
+		case character == '\\' && rest != "":
+			word, index = append(word, rest[0]), index+1
+		case character == '%' && strings.HasPrefix(rest, "t"):
+			word, index = strconv.AppendInt(word, int64(task), 10), index+1
+		case character == '%' && strings.HasPrefix(rest, "o"):
+			word, index = strconv.AppendInt(word, int64(offset), 10), index+1
+		default:
+			word = append(word, character)
+		}
+		isInWord = true
+	}
+	if isInWord {
+		words = append(words, string(word))
+	}
+	return words, !isQuoted
 }
 
 // listLineTasks takes ranges such as "0-3,7", or "*" for the tasks that have no program yet.

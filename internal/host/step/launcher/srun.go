@@ -10,13 +10,18 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/internal/base/hostlist"
+	"github.com/gang-cluster/gang/internal/host/step/slots"
 )
 
 // srunVariables maps the variables that srun reads to their options.
 var srunVariables = [][2]string{
 	{"SLURM_CPUS_PER_TASK", "cpus-per-task"}, {"SRUN_CPUS_PER_TASK", "cpus-per-task"}, {"SLURM_EXPORT_ENV", "export"}, {"SRUN_EXPORT_ENV", "export"},
 	{"SLURM_OPEN_MODE", "open-mode"}, {"SLURM_KILL_BAD_EXIT", "kill-on-bad-exit"}, {"SLURM_LABELIO", "label"},
-	{"SLURM_UNBUFFEREDIO", "unbuffered"}, {"SLURM_OVERLAP", "overlap"}, {"SLURM_OVERCOMMIT", "overcommit"},
+	{"SLURM_UNBUFFEREDIO", "unbuffered"}, {"SLURM_OVERLAP", "overlap"}, {"SLURM_OVERCOMMIT", "overcommit"}, {"SLURM_TIMELIMIT", "time"},
+	{"SLURM_STDINMODE", "input"}, {"SRUN_INPUT", "input"}, {"SLURM_STDOUTMODE", "output"}, {"SRUN_OUTPUT", "output"},
+	{"SLURM_STDERRMODE", "error"}, {"SRUN_ERROR", "error"}, {"SLURM_WORKING_DIR", "chdir"}, {"SLURM_REMOTE_CWD", "chdir"},
+	// These options are not supported.
+	{"SLURM_PROLOG", "prolog"}, {"SLURM_EPILOG", "epilog"}, {"SLURM_TASK_PROLOG", "task-prolog"}, {"SLURM_TASK_EPILOG", "task-epilog"},
 }
 
 // srunComponent holds the options of one part of a command line between colons.
@@ -24,7 +29,7 @@ type srunComponent struct {
 	taskCount, minNodeCount, maxNodeCount, tasksPerNode, cpusPerTask int
 	requiredNodes, excludedNodes                                     []int
 	firstNode                                                        int
-	directory, export                                                string
+	directory, export, jobName                                       string
 	isMultiProgram                                                   bool
 	arguments                                                        []string
 }
@@ -69,8 +74,16 @@ func parseSrun(step *Step, arguments []string, caller Caller) error {
 func (p *srunParser) applyVariables(component *srunComponent) error {
 	options := p.listOptions(component)
 	for _, variable := range srunVariables {
-		o, _ := findOption(options, variable[1])
-		if value := GetVariable(p.caller.Environment, variable[0]); value != "" && (o.valueCount != 0 || value != "0") {
+		o, isSupported := findOption(options, variable[1])
+		value, isSet := findVariable(p.caller.Environment, variable[0])
+		if o.valueCount != 0 || !isSupported {
+			isSet = value != ""
+		} else {
+			isSet = isSet && IsEnabled(value)
+		}
+		if isSet && !isSupported {
+			return fmt.Errorf("%s, for the option --%s: %w", variable[0], variable[1], errUnsupported)
+		} else if isSet {
 			if err := o.apply([]string{value}); err != nil {
 				return fmt.Errorf("%s: %w", variable[0], err)
 			}
@@ -157,13 +170,15 @@ func (p *srunParser) listOptions(c *srunComponent) []option {
 		newSwitch("O overcommit", func() { step.Request.Oversubscribes = true }),
 		newTextOption("D chdir", &c.directory),
 		newTextOption("export", &c.export),
+		newTextOption("J job-name", &c.jobName),
+		newSwitch("E preserve-env", func() { step.KeepsJobCounts = true }),
 		newSwitch("multi-prog", func() { c.isMultiProgram = true }),
 
 		newOutputOption("o output", &p.outputPath),
 		newOutputOption("e error", &p.errorPath),
 		newValueOption("i input", p.setInput),
 		newValueOption("open-mode", func(value string) error {
-			if value == "" || !strings.HasPrefix("append", value) && !strings.HasPrefix("truncate", value) {
+			if value = strings.ToLower(value); value == "" || !strings.HasPrefix("append", value) && !strings.HasPrefix("truncate", value) {
 				return fmt.Errorf("%q is neither append nor truncate", value)
 			}
 			step.AppendsOutput = value[0] == 'a'
@@ -189,9 +204,9 @@ func (p *srunParser) listOptions(c *srunComponent) []option {
 		}),
 
 		// The agent selects the CPUs, and the job has its memory, account and queue already.
-		{names: "v verbose Q quiet exact whole s oversubscribe E preserve-env X disable-status"},
+		{names: "v verbose Q quiet exact whole s oversubscribe X disable-status"},
 		{names: "exclusive propagate", valueCount: optionalValue},
-		{names: "cpu-bind cpu_bind mem-bind mem_bind hint m distribution mem mem-per-cpu het-group J job-name A account p partition q qos C constraint " +
+		{names: "cpu-bind cpu_bind mem-bind mem_bind hint m distribution mem mem-per-cpu het-group A account p partition q qos C constraint " +
 			"comment wckey reservation threads-per-core ntasks-per-core ntasks-per-socket cpu-freq network", valueCount: 1},
 	}
 }
@@ -213,6 +228,9 @@ func (c *srunComponent) setNodeCounts(value string) (err error) {
 	}
 	if c.minNodeCount, err = parseCount(minText); err == nil {
 		c.maxNodeCount, err = parseCount(maxText)
+	}
+	if err == nil && c.maxNodeCount < c.minNodeCount {
+		return fmt.Errorf("the range %q is empty", value)
 	}
 	return err
 }
@@ -242,14 +260,14 @@ func (p *srunParser) parseNodes(list string, nodes *[]int) error {
 }
 
 func (p *srunParser) setInput(value string) error {
-	if task, ok := parseInputTask(value); ok {
-		p.step.InputTask = task
+	if task, ok := parseInputTask(strings.ToLower(value)); ok {
+		p.step.InputTask, p.step.InputPath = task, ""
 		return nil
 	}
 	if strings.Contains(value, "%") {
 		return fmt.Errorf("the pattern %q is not supported", value)
 	}
-	p.step.InputPath = value
+	p.step.InputTask, p.step.InputPath = AllTasks, value
 	return nil
 }
 
@@ -264,7 +282,9 @@ func (p *srunParser) setTimeout(value string) error {
 			units = units[1:]
 		}
 	}
-	p.step.Timeout = 0
+	if p.step.Timeout = 0; slices.Contains([]string{"-1", "infinite", "unlimited"}, strings.ToLower(value)) {
+		return nil
+	}
 	for index, field := range fields {
 		count, err := strconv.ParseUint(field, 10, 16)
 		if err != nil || index >= len(units) {
@@ -304,8 +324,7 @@ func (p *srunParser) addComponent(c *srunComponent, isAlone bool) error {
 	case !isAlone && request.NodeCount == 0:
 		return errors.New("a step with several components needs -n or -N for each")
 	default:
-		jobTaskCount, _ := parseCount(GetVariable(p.caller.Environment, "SLURM_NTASKS"))
-		request.TaskCount = max(1, min(p.caller.Layout.CountFittingTasks(request), cmp.Or(jobTaskCount, p.caller.Layout.SlotCount)))
+		request.TaskCount = p.countDefaultTasks(request)
 	}
 	request.NodeCount = min(request.NodeCount, request.TaskCount)
 	if isAlone {
@@ -316,6 +335,12 @@ func (p *srunParser) addComponent(c *srunComponent, isAlone bool) error {
 	program := Program{
 		Arguments: c.arguments, TaskCount: request.TaskCount, Directory: resolvePath(p.caller.Directory, c.directory),
 		Environment: p.buildEnvironment(c.export), SearchPath: p.caller.getSearchPath(), Index: len(p.step.Programs),
+	}
+	if c.jobName != "" {
+		program.Environment = SetVariables(program.Environment, "SLURM_JOB_NAME="+c.jobName)
+	}
+	if c.tasksPerNode > 0 {
+		program.Environment = SetVariables(program.Environment, fmt.Sprint("SLURM_NTASKS_PER_NODE=", c.tasksPerNode))
 	}
 	if !c.isMultiProgram {
 		p.step.Programs = append(p.step.Programs, program)
@@ -329,9 +354,20 @@ func (p *srunParser) addComponent(c *srunComponent, isAlone bool) error {
 	return nil
 }
 
+// countDefaultTasks returns the job's number of tasks, as far as the options of request leave CPUs for them.
+func (p *srunParser) countDefaultTasks(request slots.Request) int {
+	layout, environment := p.caller.Layout, p.caller.Environment
+	count, _ := parseCount(cmp.Or(GetVariable(environment, "SLURM_NTASKS"), GetVariable(environment, "SLURM_NPROCS")))
+	// A count above the job's is the script's choice, and is refused unless it fits.
+	if count = cmp.Or(count, layout.SlotCount); request.Oversubscribes || count > layout.SlotCount {
+		return count
+	}
+	return max(1, min(layout.CountFittingTasks(request), count))
+}
+
 // buildEnvironment takes the value of --export.
 func (p *srunParser) buildEnvironment(export string) []string {
-	items := strings.Split(cmp.Or(export, "ALL"), ",")
+	items := SplitExport(cmp.Or(export, "ALL"))
 	environment := p.caller.Environment
 	if !slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") }) {
 		environment = slices.DeleteFunc(slices.Clone(environment), func(entry string) bool { return !strings.HasPrefix(entry, "SLURM_") })
@@ -339,18 +375,21 @@ func (p *srunParser) buildEnvironment(export string) []string {
 	return SetVariables(environment, p.caller.resolveEntries(items...)...)
 }
 
-func (p *srunParser) configureStreams(directory string) {
+// configureStreams resolves a file for each task or node against taskDirectory, and any other against the launcher's directory, as Slurm does.
+func (p *srunParser) configureStreams(taskDirectory string) {
 	if p.step.InputPath != "" {
-		p.step.InputPath = resolvePath(directory, p.step.InputPath)
+		p.step.InputPath = resolvePath(p.caller.Directory, p.step.InputPath)
 	}
 	for index, path := range []string{p.outputPath, cmp.Or(p.errorPath, p.outputPath)} {
 		stream := &p.step.Streams[index]
-		switch path {
-		case "", "all":
-		case "none":
+		switch pattern := convertFilename(path); {
+		case path == "" || strings.EqualFold(path, "all"):
+		case strings.EqualFold(path, "none"):
 			stream.Path = "/dev/null"
+		case namesSeveralFiles(pattern):
+			stream.Path = resolvePath(escapePercent(taskDirectory), pattern)
 		default:
-			stream.Path = resolvePath(strings.ReplaceAll(directory, "%", "%%"), path)
+			stream.Path = resolvePath(escapePercent(p.caller.Directory), pattern)
 		}
 		if p.hasLabels {
 			stream.Label = fmt.Sprintf("%%-%dt: ", len(strconv.Itoa(p.step.Request.TaskCount-1)))
