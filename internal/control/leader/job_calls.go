@@ -80,7 +80,9 @@ func (c *Core) cancelJobOnce(user pki.Identity, id, requestID string, isForced b
 
 func (c *Core) signalJobOnce(user pki.Identity, signal *gangpb.JobCallSignal, requestID string) error {
 	isRecorded, err := c.SignalJob(user, &gangpb.SignalJobRequest{Job: signal.GetJob(), Signal: signal.GetNumber(), Target: signal.GetTarget(), RequestId: requestID})
-	if err == nil && !isRecorded {
+	if status.Code(err) == codes.NotFound {
+		return nil // The caller has listed the job, so it has ended since.
+	} else if err == nil && !isRecorded {
 		return status.Errorf(codes.Unavailable, "job %s does not run yet", signal.GetJob())
 	}
 	return err
@@ -119,12 +121,14 @@ func (j *job) hasCalledSince(checkpoint *gangpb.Checkpoint) bool {
 
 // createChildJob lets the host uploader save the input of the job, unless an earlier call has.
 func (c *Core) createChildJob(uploader string, user pki.Identity, parent *job, child *gangpb.ChildJob) (*gangpb.Job, error) {
-	if result := parent.findSubmissionResult(child.GetRequestId()); result != nil && !child.GetDryRun() {
+	// While a requeued job exists, its next run answers a repeated call, and may still need its input.
+	previousID := child.GetSpec().GetSlurm().GetPreviousRunId()
+	if result := parent.findSubmissionResult(child.GetRequestId()); result != nil && !child.GetDryRun() && c.jobsByID[previousID] == nil {
 		// The empty checkpoint tells the agent that the input was saved.
 		return &gangpb.Job{Id: result.GetJobId(), Number: result.GetNumber(), State: result.GetState(), Checkpoint: &gangpb.Checkpoint{}}, nil
 	}
 	spec, err := child.GetSpec(), error(nil)
-	if spec.GetSlurm().GetPreviousRunId() == "" {
+	if previousID == "" {
 		if spec, err = buildChildSpec(parent.GetSpec(), spec); err != nil {
 			return nil, err
 		}
@@ -141,6 +145,9 @@ func (c *Core) createChildJob(uploader string, user pki.Identity, parent *job, c
 		c.saveJob(j)
 	} else if j != nil {
 		j.submission = nil // The replay of an array's submission has its full timeout.
+	}
+	if err == nil && previousID != "" {
+		c.retainRequeueResult(parent, child.GetRequestId(), response.GetJob())
 	}
 	return response.GetJob(), err
 }

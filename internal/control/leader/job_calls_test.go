@@ -86,3 +86,28 @@ func TestChildJobDoesNotDependOnItsParentsDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayedRequeueAndSignalOutliveTheirJob(t *testing.T) {
+	h := newHarness(t, 3)
+	parent, first := h.run(newSlurmSpec()), h.run(newSlurmSpec())
+	signal := &gangpb.JobCall{RequestId: "signal", Kind: &gangpb.JobCall_Signal{Signal: &gangpb.JobCallSignal{Job: first.GetId(), Number: 10}}}
+	_, err := h.callForJob(parent, signal)
+	h.check(err)
+	h.confirmNewestOutput(h.commitOutput(h.commit(first), success))
+	next := h.submitChild(parent, newRequeueSpec(first))
+	for _, removed := range []*gangpb.Job{first, next} {
+		if removed == next {
+			h.check(h.reportStarted(h.getJob(next.GetId())))
+			h.confirmNewestOutput(h.commitOutput(h.commit(h.getJob(next.GetId())), success))
+		}
+		h.check(h.core.RemoveJob(admin, removed.GetId()))
+		h.flush()
+		h.failOver()
+		_, err = h.callForJob(parent, signal)
+		h.check(err)
+		repeated, err := h.callForJob(parent, newSubmitCall(newRequeueSpec(first)))
+		if h.check(err); repeated.GetId() != next.GetId() {
+			t.Errorf("the repeated requeue returned job %s, expected %s", repeated.GetId(), next.GetId())
+		}
+	}
+}

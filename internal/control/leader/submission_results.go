@@ -26,11 +26,10 @@ func (c *Core) retainSubmissionResults(jobs ...*job) {
 		if parent == nil || !parent.canRun() || j.GetCause().GetKind() == gangpb.CauseUploadTimeout {
 			continue
 		}
-		results := append(parent.record.GetSubmissionResults(), &statepb.SubmissionResult{
+		parent.addSubmissionResult(&statepb.SubmissionResult{
 			RequestId: strings.TrimPrefix(j.record.GetRequestId(), parent.GetId()+"/"), JobId: j.GetId(), Number: j.GetNumber(),
 			State: j.GetState(), Cause: j.GetCause().GetKind(), ExitCode: j.GetExitCode(), HasUnwrittenOutput: j.explainUnwrittenOutput() != "",
 		})
-		parent.record.SubmissionResults = results[max(len(results)-maxSubmissionResultCount, 0):]
 		if !slices.Contains(submitters, parent) {
 			submitters = append(submitters, parent)
 		}
@@ -40,7 +39,20 @@ func (c *Core) retainSubmissionResults(jobs ...*job) {
 	}
 }
 
-// findSubmissionResult returns nil unless the job has submitted another with requestID that was removed since.
+// retainRequeueResult lets parent repeat a requeue after the requeued job has expired.
+func (c *Core) retainRequeueResult(parent *job, requestID string, next *gangpb.Job) {
+	if requestID != "" && len(requestID) <= maxRequestIDLength && parent.findSubmissionResult(requestID) == nil {
+		parent.addSubmissionResult(&statepb.SubmissionResult{RequestId: requestID, JobId: next.GetId(), State: stateQueued})
+		c.saveJob(parent)
+	}
+}
+
+func (j *job) addSubmissionResult(result *statepb.SubmissionResult) {
+	results := append(j.record.GetSubmissionResults(), result)
+	j.record.SubmissionResults = results[max(len(results)-maxSubmissionResultCount, 0):]
+}
+
+// findSubmissionResult returns nil unless the job has requeued another with requestID, or submitted one that was removed since.
 func (j *job) findSubmissionResult(requestID string) *statepb.SubmissionResult {
 	for _, result := range j.record.GetSubmissionResults() {
 		if result.GetRequestId() == requestID {
