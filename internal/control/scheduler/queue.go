@@ -28,12 +28,14 @@ type QueuedJob struct {
 	WaitTime  time.Duration
 	// OvertakeCount is the number of jobs that have overtaken this one. Admit raises it.
 	OvertakeCount int
-	// KeepsSlots is set if free slots were kept for the job in the previous pass. Admit updates it.
+	// KeepsSlots is set if free slots or a quota were kept for the job in the previous pass. Admit updates it.
 	KeepsSlots bool
 	// MayPreempt lets the job take the slots of jobs with a lower priority.
 	MayPreempt bool
 	// VictimOwner is the only user whose jobs it may preempt, or empty for any.
 	VictimOwner string
+	// index is the job's position in the queue, which Admit sets.
+	index int
 }
 
 func (j *QueuedJob) getVictimFilter() VictimFilter {
@@ -70,7 +72,7 @@ type Admission struct {
 func (c *Cluster) Admit(queue []*QueuedJob, running []RunningJob, placed ...PlacedJob) []Admission {
 	entries, loads := make([]queueEntry, len(queue)), map[string]int64{}
 	for index, job := range queue {
-		entries[index] = queueEntry{Precedence: job.Precedence, index: index, keepsSlots: job.KeepsSlots}
+		job.index, entries[index] = index, queueEntry{Precedence: job.Precedence, index: index, keepsSlots: job.KeepsSlots}
 	}
 	for _, job := range placed {
 		loads[job.Owner] += job.countCPUs()
@@ -87,6 +89,7 @@ func (c *Cluster) Admit(queue []*QueuedJob, running []RunningJob, placed ...Plac
 		job.KeepsSlots = job == pass.blocked && !job.mayBeOvertaken()
 		admissions = append(admissions, admission)
 	}
+	countQuotaOvertakes(admissions)
 	return admissions
 }
 

@@ -121,3 +121,27 @@ func TestSavedJobResumesOnlyInItsCPUClass(t *testing.T) {
 		t.Errorf("placement is %v, expected none", hosts)
 	}
 }
+
+func TestGroupMembersDoNotStarveAWideJob(t *testing.T) {
+	const limit = 4
+	wide := newQueuedJob("wide", limit-1)
+	wide.Owner = "ada"
+	// The owner of the wide job has more CPUs in use than the other member ever has.
+	placed := PlacedJob{Hosts: []string{"elsewhere"}, Demand: Resources{CPUs: 100}, Precedence: wide.Precedence}
+	// In each pass, one small job has ended, and more have been submitted.
+	for passCount, runningCount := 0, int64(limit-1); passCount < 2*MaxOvertakeCount; passCount++ {
+		runningCount = max(runningCount-1, 0)
+		quota, queue := &Quota{Limit: limit, Used: 1 + runningCount}, []*QueuedJob{wide, newQueuedJob("first", 1), newQueuedJob("second", 1)}
+		for _, job := range queue {
+			job.Quota = QuotaDemand{Quotas: []*Quota{quota}, Amount: int64(job.Request.RankCount)}
+		}
+		for _, admission := range newUniformCluster(4, 4).Admit(queue, nil, placed) {
+			if admission.Hosts != nil && admission.Job == wide {
+				return
+			} else if admission.Hosts != nil {
+				runningCount++
+			}
+		}
+	}
+	t.Errorf("the wide job still waits after %d later jobs have started", wide.OvertakeCount)
+}

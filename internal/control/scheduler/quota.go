@@ -1,5 +1,7 @@
 package scheduler
 
+import "slices"
+
 // Quota bounds what the jobs of a user or a group hold together. It serves one pass over the queue.
 type Quota struct {
 	// Description names the limit and its subject.
@@ -43,5 +45,30 @@ func (d QuotaDemand) FindAwaitedQuota() *Quota {
 func (d QuotaDemand) Charge() {
 	for _, quota := range d.Quotas {
 		quota.Used += d.Amount
+	}
+}
+
+// countQuotaOvertakes protects each owner's first job that waits for a quota, as Admit does one that waits for slots. Once
+// MaxOvertakeCount later jobs of other owners have started under that quota, it goes before them, so they wait behind it.
+func countQuotaOvertakes(admissions []Admission) {
+	var started []*QueuedJob
+	for _, admission := range admissions {
+		if admission.Hosts != nil && len(admission.Job.Quota.Quotas) > 0 {
+			started = append(started, admission.Job)
+		}
+	}
+	isCounted := map[string]bool{}
+	for _, admission := range admissions {
+		job := admission.Job
+		if admission.AwaitedQuota == nil || isCounted[job.Owner] || job.Quota.FindExceededQuota() != nil {
+			continue
+		}
+		isCounted[job.Owner] = true
+		for _, other := range started {
+			if other.Owner != job.Owner && other.Priority == job.Priority && slices.Contains(other.Quota.Quotas, admission.AwaitedQuota) && other.index > job.index {
+				job.OvertakeCount++
+			}
+		}
+		job.KeepsSlots = job.OvertakeCount >= MaxOvertakeCount
 	}
 }
