@@ -133,8 +133,12 @@ var defects = []defect{
 	}, func(*injection) {}, PromiseCapacity, nil},
 
 	{"restart after a short pause", []mutation.Substitution{
-		{File: "internal/control/coordinator/liveness.go", Old: "if c.waitsOutSilence() {\n\t\tc.updateOutage()", New: "if false {\n\t\tc.updateOutage()"},
-		{File: "internal/control/coordinator/liveness.go", Old: "c.listSilentHosts($timeouts.Failure); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
+		{File: "internal/control/coordinator/liveness.go", Old: "c.updateOutage()", New: `for host, state := range c.hosts {
+			if c.detector.uptime-state.reportUptime > 600*time.Millisecond {
+				c.reportBrokenLinks("host "+host+" did not answer", host, c.job.Coordinator, []string{host})
+				return
+			}
+		}`},
 	}, func(i *injection) {
 		_, job := i.pickRunningJob()
 		victim := i.getNode(slices.DeleteFunc(ListJobHosts(job), func(host string) bool { return host == job.Coordinator })[0])

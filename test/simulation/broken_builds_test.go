@@ -128,7 +128,7 @@ var brokenWaits = []struct {
 		{File: leaderDirectory + "host.go", Old: "h.used.Add(h.spare, 1)", New: "h.used"},
 	}}},
 	{"MustRestartTakes", brokenBuild{"keep spare slots that a restart has taken", "P4:", []mutation.Substitution{
-		{File: leaderDirectory + "standby.go", Old: "if hasFreeSlots(cluster,", New: "if len(waiting) > 0 || hasFreeSlots(cluster,"},
+		{File: leaderDirectory + "standby.go", Old: "if hasFreeSlots(unheld,", New: "if len(waiting) > 0 || hasFreeSlots(unheld,"},
 	}}},
 	{"FindsItsImages", brokenBuild{"fetch nothing during the wait", "standby: .* has not fetched", []mutation.Substitution{
 		{File: leaderDirectory + "standby.go", Old: "if planned == nil ||", New: "if planned == nil || len(planned) > 0 ||"},

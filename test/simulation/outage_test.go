@@ -347,9 +347,7 @@ func TestOutageInEachStepOfAnOperation(t *testing.T) {
 	for _, step := range []string{"Freeze", "Capture", "Resume", "Save", "move Scan", "move Receive", "move Freeze", "move Capture", "move Place", "move Start"} {
 		t.Run(step, func(t *testing.T) {
 			t.Parallel()
-			// The source does not outlive a committed placement for long, and its peers may still need its sockets.
-			restartCount := map[string]int{"move Place": 1}[step]
-			runOutageScenario(t, 3, 30*time.Second, restartCount, func(s *scenario) {
+			runOutageScenario(t, 3, 30*time.Second, 0, func(s *scenario) {
 				_, peers, idle := s.getHosts()
 				name, isMove := strings.CutPrefix(step, "move ")
 				if isMove {

@@ -174,7 +174,7 @@ func (c *Coordinator) isOver() bool { return c.phase == jobOver }
 func (c *Coordinator) GetProgress() *gangpb.JobProgress {
 	progress := c.mitigator.GetProgress()
 	progress.WorkAtRisk = durationpb.New(c.getWorkAtRisk())
-	progress.Held, progress.IsEnding = c.isHeld(), c.ending.isPending()
+	progress.Held, progress.IsEnding, progress.IsSwitchingOver = c.isHeld(), c.ending.isPending(), c.isSwitchingOver()
 	progress.Incarnation, progress.Outage = c.job.Incarnation, c.describeOutage()
 	if progress.Outage != nil || c.stall.waitTime > max(minStallDuration, progress.StepTime.AsDuration()) {
 		// The detector keeps the time of the last steps while no rank completes one.

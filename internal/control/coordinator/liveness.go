@@ -87,12 +87,6 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 		c.handleFailure(report.Failure)
 	}
 	c.confirmOutput(state)
-	if c.waitsOutSilence() {
-		return
-	}
-	if peers := slices.DeleteFunc(slices.Clone(report.UnreachableHosts), func(peer string) bool { return c.hosts[peer] == nil }); len(peers) > 0 {
-		c.reportBrokenLinks(fmt.Sprintf("host %s cannot reach host %s", host, peers[0]), peers[0], host, peers)
-	}
 }
 
 // observeExit records an exit. An unexplained SIGKILL usually comes from the host, so it restarts
@@ -127,24 +121,9 @@ func (c *Coordinator) confirmOutput(reporter *hostState) {
 	c.effects.OutputConfirmed = true
 }
 
-// waitsOutSilence reports whether a restart would lose work: that of the ranks, or the load of their images.
-func (c *Coordinator) waitsOutSilence() bool { return c.isRunning() || c.isRestored && !c.isOver() }
-
-// checkLiveness restarts a job that is being launched, since it has no work to lose.
 func (c *Coordinator) checkLiveness() {
-	timeouts := c.detector.getTimeouts()
-	if c.waitsOutSilence() {
-		c.updateOutage()
-	} else if silent := c.listSilentHosts(timeouts.Failure); len(silent) > 0 {
-		// The hosts that fell silent together reach the timeout a few reports apart.
-		c.reportBrokenLinks(fmt.Sprintf("host %s did not answer for %v", silent[0], timeouts.Failure), silent[0], c.job.Coordinator, c.listSilentHosts(timeouts.Suspicion))
-		return
-	}
+	c.updateOutage()
 	c.checkOperationDeadlines()
-}
-
-func (c *Coordinator) listSilentHosts(timeout time.Duration) []string {
-	return slices.DeleteFunc(c.listHosts(), func(host string) bool { return c.detector.uptime-c.hosts[host].reportUptime <= timeout })
 }
 
 func (c *Coordinator) isHeld() bool {

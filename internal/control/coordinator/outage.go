@@ -12,7 +12,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
-// A job that runs or is being restored never restarts itself for silence. It pauses its ranks, begins no operation, and describes the
+// A job never restarts itself for silence. It pauses its ranks, begins no operation, and describes the
 // outage in its progress. The leader, which knows whether the job could restart, ends the wait.
 
 // maxReportedLinkCount bounds Outage.links, since a silent rack can break as many links as the job has pairs of hosts.
@@ -75,7 +75,10 @@ func (c *Coordinator) beginOutage(startUptime time.Duration) {
 		silence = min(silence, c.detector.uptime-c.ownOutage.endUptime) // The rest lies in the gap.
 	}
 	c.mitigator.RecordPause(c.now.Add(-silence), c.now)
-	action := "waits with the restore"
+	action := "waits with the launch"
+	if c.isRestored {
+		action = "waits with the restore"
+	}
 	if c.isRunning() {
 		action = "pauses the ranks"
 		c.ledger.ReclassifyAsOutage(silence)

@@ -27,7 +27,7 @@ type defragmentation struct {
 // defragmentSlots starts moves for the first blocked job that they would let fit. cluster has the held slots reserved.
 func (c *Core) defragmentSlots(cluster *scheduler.Cluster) {
 	state := &c.defragmentation
-	state.movingJobs = slices.DeleteFunc(state.movingJobs, func(j *job) bool { return j.drainCall == 0 })
+	state.movingJobs = slices.DeleteFunc(state.movingJobs, func(j *job) bool { return j.drainCall == 0 && j.vacatedSlots == nil })
 	if len(c.blockedJobs) == 0 || len(state.movingJobs) > 0 || !c.hasReached(state.planAt) {
 		return
 	}

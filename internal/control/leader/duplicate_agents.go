@@ -14,8 +14,9 @@ import (
 
 // A new agent process of a host normally means that the previous one has died, and ends the host's jobs. An agent
 // on a clone of the host's disk has the same name, certificate and store ID. Only the connected agent tells the two cases apart.
+// A new agent at another address does not show that the previous one has died, so its jobs wait as for any silent host.
 const (
-	// takeoverSilence is the silence of a connected agent after which a new one counts as its successor.
+	// takeoverSilence is the silence of a connected agent after which a new one at its address counts as its successor.
 	takeoverSilence   = 1500 * time.Millisecond
 	maxDuplicateCount = 16
 )
@@ -27,10 +28,15 @@ func (c *Core) refuseSecondAgent(h *host, report *gangpb.HostReport) error {
 		return nil
 	}
 	instanceID, issueTime := report.GetDescription().GetInstanceId(), report.GetIssueTimeNanoseconds()
+	hasMoved := report.GetDescription().GetAddress().GetControl() != h.getAddress().GetControl()
+	isReplaced := h.session == 0 || c.uptime-h.liveness.reportedAt >= takeoverSilence
+	if hasMoved {
+		isReplaced = isReplaced && (len(h.jobs) == 0 || c.uptime-h.liveness.reportedAt >= c.detector.limits.Max)
+	}
 	switch {
 	case slices.Contains(h.record.GetDuplicateInstanceIds(), instanceID) && instanceID != h.record.GetDescription().GetInstanceId():
 	case h.session != 0 && issueTime < h.issueTimeNanoseconds:
-	case h.session == 0 || issueTime > h.issueTimeNanoseconds || instanceID == h.record.GetDescription().GetInstanceId() || c.uptime-h.liveness.reportedAt >= takeoverSilence:
+	case isReplaced || issueTime > h.issueTimeNanoseconds && h.issueTimeNanoseconds != 0 || instanceID == h.record.GetDescription().GetInstanceId():
 		return nil
 	default:
 		c.probeConnectedAgent(h, instanceID)
@@ -47,6 +53,9 @@ func (c *Core) probeConnectedAgent(h *host, instanceID string) {
 	}
 	h.duplicateProbe = c.startCall(h, &emptypb.Empty{}, takeoverSilence, func(result CallResult) {
 		h.duplicateProbe = 0
+		if result.Refused && !h.isLive() {
+			c.recordNewInstance(h)
+		}
 		if result.Err != nil || result.InstanceID != h.record.GetDescription().GetInstanceId() {
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
 )
 
 // newCloneReport returns the first report of another agent process on a copy of the host's disk.
@@ -62,4 +63,35 @@ func TestDelayedReportsOfADeadAgentDoNotMakeItsSuccessorADuplicate(t *testing.T)
 		h.expectCode(h.connectRepeatedly(successor, 500*time.Millisecond), codes.Aborted)
 	}
 	h.check(h.connectRepeatedly(successor, 2*time.Second))
+}
+
+func TestAgentAtAnotherAddressWaitsForTheSilentOriginal(t *testing.T) {
+	for name, silenceOriginal := range map[string]func(*harness, *agent){
+		"paused":          func(_ *harness, original *agent) { original.state = agentPaused },
+		"between leaders": func(h *harness, original *agent) { original.state = agentPaused; h.failOver() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 2)
+			job := h.run(newSpec(2 * slotsPerHost))
+			clone, original := h.newCloneReport("host-1"), h.agents["host-1"]
+			clone.Description.Address.Control = "host-0"
+			silenceOriginal(h, original)
+			h.expectCode(h.connectRepeatedly(clone, 30*time.Second), codes.Aborted)
+			original.state = agentRunning
+			h.expectCode(h.connectRepeatedly(clone, 2*time.Second), codes.FailedPrecondition)
+			h.expectJob(job, "running", 1, "")
+		})
+	}
+}
+
+func TestAgentAtAnotherAddressReplacesADeadOne(t *testing.T) {
+	for state, maxDelay := range map[agentState]time.Duration{agentCrashed: time.Second, agentPaused: liveness.DefaultEvictionTimeout + time.Second} {
+		h := newHarness(t, 2)
+		h.run(newSpec(2 * slotsPerHost))
+		successor := h.newCloneReport("host-1")
+		successor.Description.Address.Control = "host-0"
+		h.agents["host-0"].state, h.agents["host-1"].state = agentPaused, state
+		h.failOver()
+		h.check(h.connectRepeatedly(successor, maxDelay))
+	}
 }

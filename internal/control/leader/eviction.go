@@ -86,7 +86,7 @@ func (c *Core) findSilence(j *job, suspected []*host) *silence {
 	}
 	coordinator, isUsed := c.hostsByName[j.GetCoordinator()], countNames(append(listRankHosts(j.Job), j.GetCoordinator()))
 	suspected = slices.DeleteFunc(slices.Clone(suspected), func(h *host) bool { return isUsed[h.name] == 0 })
-	hasProgress := (j.GetState() == stateRunning || j.isLoadingImages()) && j.progress.GetIncarnation() == j.GetIncarnation()
+	hasProgress := j.progress.GetIncarnation() == j.GetIncarnation()
 	switch {
 	case hasProgress && coordinator.isLive():
 		return c.findReportedSilence(j)
@@ -188,11 +188,6 @@ func (j *job) isLeavingSince(startAt time.Duration) bool {
 	return j.GetStopRequest() != nil || j.isSuspendRequested || j.suspendCall != 0 || j.suspendAt > max(startAt, 0)+preemptionRetryDelay
 }
 
-// isLoadingImages reports whether the job is placed, and its ranks are being restored from a checkpoint.
-func (j *job) isLoadingImages() bool {
-	return j.isPlaced() && j.GetState() != stateRunning && len(j.GetCheckpoint().GetRanks()) > 0
-}
-
 // computeDeadline returns the uptime at which the job has stood still for as long as its rollback costs.
 func (c *Core) computeDeadline(j *job, evidence *silence) time.Duration {
 	limits, stoppedAt := c.detector.limits, evidence.reachedAt
@@ -205,8 +200,8 @@ func (c *Core) computeDeadline(j *job, evidence *silence) time.Duration {
 			stoppedAt = evidence.startAt
 		}
 		rollbackCost := workAtRisk + stoppedAt - evidence.startAt + j.startDuration
-		if j.isLoadingImages() {
-			// It would repeat the part of the restore before the silence, and the detection of the silence.
+		if j.GetState() != stateRunning {
+			// It would repeat the part of the launch or restore before the silence, and the detection of the silence.
 			rollbackCost = max(evidence.startAt-j.placedAt, 0) + c.detector.timeouts.Failure
 		}
 		if !c.mayBeIsolated() {

@@ -59,6 +59,8 @@ type job struct {
 	startAt time.Duration
 	// migrationSource is the source of the incarnation's latest migration in this term, or "".
 	migrationSource string
+	// vacatedSlots has the source of each rank of a committed migration, until the coordinator reports that those are free.
+	vacatedSlots []string
 	// cutWriters are the hosts of the ranks when the cut in progress was planned. They finish its save.
 	cutWriters []string
 	// probeCall is the outstanding probe of a broken link, and probeAt the time of the next.

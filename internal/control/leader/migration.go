@@ -149,6 +149,7 @@ func (c *Core) FinishMigration(caller string, request *gangpb.FinishMigrationReq
 	case len(request.GetPids()) != rankCount:
 		return status.Errorf(codes.Aborted, "commit migration %d of job %s: %d process IDs, expected %d", operation, j.GetId(), len(request.GetPids()), rankCount)
 	default:
+		j.vacatedSlots = slices.Repeat([]string{j.GetRanks()[migration.GetRanks()[0]].GetHost()}, len(migration.GetRanks()))
 		for position, destination := range migration.ListDestinations() {
 			j.Ranks[migration.GetRanks()[position]] = &gangpb.RankPlacement{Host: destination}
 		}
@@ -168,6 +169,15 @@ func (c *Core) abortMigration(j *job, operation uint64) {
 	}
 }
 
+// recordSwitchover takes each report of the job's coordinator. No job starts in the slots of a migration's source before the
+// switchover has ended, because it would fail there for as long as an outage delays that.
+func (c *Core) recordSwitchover(j *job, progress *gangpb.JobProgress) {
+	if j.vacatedSlots != nil && !progress.GetIsSwitchingOver() {
+		j.vacatedSlots = nil
+		c.requestReconcile()
+	}
+}
+
 // releaseMigrationSource tells a migration's source that the incarnation is ending, so that it does not
 // keep slots for a switchover that nobody will complete.
 func (c *Core) releaseMigrationSource(j *job) {
@@ -176,5 +186,5 @@ func (c *Core) releaseMigrationSource(j *job) {
 		h.endedIncarnations = append([]*gangpb.JobIncarnation{j.buildFence()}, h.endedIncarnations[:min(len(h.endedIncarnations), maxEndedCount-1)]...)
 		c.staleHosts[h.name] = true
 	}
-	j.migrationSource = ""
+	j.migrationSource, j.vacatedSlots = "", nil
 }

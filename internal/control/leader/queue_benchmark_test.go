@@ -57,3 +57,34 @@ func BenchmarkFullQueue(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkWideCluster times one pass over MaxActiveJobs queued jobs, on 1,200 hosts that run 40 jobs of 256 ranks.
+func BenchmarkWideCluster(b *testing.B) {
+	const hostCount, slotCount, jobCount, rankCount, faultyCount = 1200, 9, 40, 256, 80
+	for _, fault := range []string{"none", "crashed hosts", "silent hosts", "flapping host"} {
+		b.Run(fault, func(b *testing.B) {
+			h := newWideHarness(b, hostCount, slotCount)
+			for range jobCount {
+				h.run(newSpec(rankCount))
+			}
+			template := h.submit(newSpec(rankCount))
+			h.addQueuedJobs(template, leader.MaxActiveJobs-jobCount-1, "ada", "bob", "eve")
+			for index := range faultyCount {
+				switch name := h.names[index*hostCount/faultyCount]; fault {
+				case "crashed hosts":
+					h.crash(name)
+				case "silent hosts":
+					h.agents[name].state = agentPaused
+				}
+			}
+			for index := 0; index < 3 && fault == "flapping host"; index++ {
+				h.causeOutage(h.names[hostCount-1])
+			}
+			h.advance(15 * time.Second)
+			for b.Loop() {
+				h.check(h.core.UpdateJob(admin, &gangpb.UpdateJobRequest{Job: template.GetId(), TimeLimit: durationpb.New(time.Duration(h.generateNumber()) * time.Second)}))
+				h.core.Flush()
+			}
+		})
+	}
+}

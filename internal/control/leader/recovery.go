@@ -100,11 +100,11 @@ func (c *Core) protectRecoveries(cluster *scheduler.Cluster, waiting []*job) {
 	c.defragmentSlots(cluster)
 }
 
-// recoverJobs places the jobs that can restart, and leaves the held slots of the others reserved in cluster.
-func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) {
+// recoverJobs places the jobs that can restart, and leaves the held slots of the others reserved in cluster. It returns a
+// copy without those holds, which keep one job's lost ranks off the slots of another job's survivors only while others are free.
+func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (unheld *scheduler.Cluster) {
 	slices.SortStableFunc(jobs, c.comparePriorities)
-	// unheld lacks the holds that keep one job's lost ranks off the slots of another job's survivors.
-	unheld := cluster.Clone()
+	unheld = cluster.Clone()
 	for _, j := range jobs {
 		cluster.Reserve(c.listHeldSlots(j), j.getDemand())
 	}
@@ -155,6 +155,7 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) {
 		cluster.Reserve(c.listHeldSlots(j), request.Demand)
 		c.recordShortage(cluster, j)
 	}
+	return unheld
 }
 
 // selectVictims returns the IDs of those of placed that j must preempt for request to fit in cluster, or nil.

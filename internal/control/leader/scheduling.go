@@ -38,6 +38,11 @@ func (c *Core) scheduleJobs() {
 		return
 	}
 	cluster := c.buildCluster((*host).isSchedulable)
+	for _, j := range c.jobs {
+		if j.vacatedSlots != nil {
+			cluster.Reserve(j.vacatedSlots, j.getDemand())
+		}
+	}
 	c.recoverWithSpareSlots(cluster, recovering, waiting)
 	c.protectRecoveries(cluster, waiting)
 	for _, j := range recovering {

@@ -23,6 +23,12 @@ type Directive struct {
 	Message *gangpb.HostDirective
 }
 
+// GetClusterID returns the ID that every directive has.
+func (c *Core) GetClusterID() string { return c.clusterID }
+
+// HasHosts reports whether the cluster has a member, in any state.
+func (c *Core) HasHosts() bool { return len(c.hosts) > 0 }
+
 // Connect starts a session with its first report, and supersedes the host's earlier session.
 // The name is the one in the agent's certificate.
 func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error) {
@@ -117,6 +123,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	for id, j := range h.jobs {
 		if j.GetCoordinator() == name {
 			c.recordRunTime(j, report.GetProgress()[id])
+			c.recordSwitchover(j, report.GetProgress()[id])
 		}
 	}
 	for id, progress := range report.GetProgress() {

@@ -104,9 +104,10 @@ func (c *Core) recoverWithSpareSlots(cluster *scheduler.Cluster, recovering, wai
 	for _, j := range waiting {
 		cluster.Release(j.wait.standby.spareSlots, j.getDemand())
 	}
-	c.recoverJobs(cluster, recovering)
+	unheld := c.recoverJobs(cluster, recovering)
 	for _, j := range waiting {
-		if hasFreeSlots(cluster, j.wait.standby.spareSlots, j.getDemand()) {
+		if hasFreeSlots(unheld, j.wait.standby.spareSlots, j.getDemand()) {
+			unheld.Reserve(j.wait.standby.spareSlots, j.getDemand())
 			cluster.Reserve(j.wait.standby.spareSlots, j.getDemand())
 		} else {
 			c.setStandby(j, standby{})

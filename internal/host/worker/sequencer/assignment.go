@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// switchoverGracePeriod is how long a migration's source outlives its assignment, so that its
-	// sockets stay open until its peers are reconnected.
-	switchoverGracePeriod = 5 * time.Second
+	// unwatchedSwitchoverTimeout is how long a migration's source outlives its assignment for a coordinator that takes no
+	// report. Its sockets must stay open until its peers are reconnected, which an outage delays.
+	unwatchedSwitchoverTimeout = time.Minute
 	// unwatchedSaveTimeout is how long a host whose ranks have left keeps saving their images for a
 	// coordinator that takes no report.
 	unwatchedSaveTimeout = 30 * time.Second
@@ -79,7 +79,7 @@ func (s *Sequencer) getCloseTime() time.Time {
 	}
 	switch {
 	case hasOpen(migrationSource):
-		return s.assignment.withdrawalTime.Add(switchoverGracePeriod)
+		return s.assignment.watchTime.Add(unwatchedSwitchoverTimeout)
 	case hasOpen(cutWriter) && len(s.ranks) == 0:
 		// Until the commit, the coordinator's host may also ask for the ranks' host files.
 		return s.assignment.watchTime.Add(unwatchedSaveTimeout)
