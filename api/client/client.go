@@ -26,6 +26,8 @@ import (
 const (
 	// leaderTimeout is how long a call waits for a leader. It covers an election.
 	leaderTimeout = 10 * time.Second
+	// electionTimeout replaces it while most managers answer. A stall of their disks delays an election.
+	electionTimeout = 2 * time.Minute
 	// saveLeaderTimeout replaces it once a save has begun, which can stall a manager that shares a disk with hosts for longer.
 	saveLeaderTimeout = 2 * time.Minute
 	// hostTimeout is how long a transfer is repeated when no host serves it.
@@ -69,6 +71,7 @@ func Open(path string) (c *Client, err error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	c.leader.SetRetryTimeout(leaderTimeout)
+	c.leader.SetElectionTimeout(electionTimeout)
 	c.leader.SetResumeTimeouts(map[string]time.Duration{
 		gangpb.Cluster_CheckpointJob_FullMethodName: saveLeaderTimeout, gangpb.Cluster_SuspendJob_FullMethodName: saveLeaderTimeout,
 	})

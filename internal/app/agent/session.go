@@ -46,6 +46,9 @@ type session = grpc.BidiStreamingClient[gangpb.HostReport, gangpb.HostDirective]
 
 // runSessions keeps a session with the leader. Jobs run on while there is none.
 func (a *agent) runSessions() error {
+	if stored, err := os.ReadFile(a.getPath(clusterIDFileName)); err == nil { // checkClusterID reports an error.
+		a.leader.SetClusterID(string(stored))
+	}
 	var lastMessage string
 	return retry.Until(a.ctx, reconnectDelay, func() (bool, error) {
 		err := a.runSession()
@@ -211,6 +214,7 @@ func (a *agent) checkClusterID(clusterID string) error {
 			return err
 		}
 		a.clusterID = string(stored)
+		a.leader.SetClusterID(a.clusterID)
 	}
 	if clusterID != a.clusterID {
 		return fmt.Errorf("%w: cluster ID %s, expected %s; to join it and drop this host's checkpoints, remove %s",

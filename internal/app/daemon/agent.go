@@ -212,7 +212,7 @@ func (a *Agent) obtainCredentials(ctx context.Context) (*pki.Credentials, error)
 	if token == "" {
 		return nil, fmt.Errorf("%s holds no valid credentials: create a token with `gang token`, and pass it with --join-token-file or --join-token", directory)
 	}
-	if credentials, err = a.joinCluster(ctx, a.Managers, token); err != nil {
+	if credentials, err = a.joinCluster(ctx, a.Managers, agent.ReadManagerAddresses(a.DataDirectory, a.Logger), token); err != nil {
 		return nil, err
 	}
 	return credentials, credentials.Save(directory)

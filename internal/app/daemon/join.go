@@ -36,8 +36,9 @@ func parseJoinToken(text string) (fingerprint, secret string, err error) {
 	return fields[1], fields[2], nil
 }
 
-// joinCluster exchanges a token for credentials. It waits for managers that are not up yet.
-func (p Process) joinCluster(ctx context.Context, managers []string, token string) (*pki.Credentials, error) {
+// joinCluster exchanges a token for credentials. It waits for managers that are not up yet. announced are the
+// managers that the host has learned of earlier.
+func (p Process) joinCluster(ctx context.Context, managers, announced []string, token string) (*pki.Credentials, error) {
 	fingerprint, secret, err := parseJoinToken(token)
 	if err != nil {
 		return nil, err
@@ -51,6 +52,7 @@ func (p Process) joinCluster(ctx context.Context, managers []string, token strin
 		return nil, err
 	}
 	defer conn.Close()
+	conn.SetManagers(announced)
 	conn.SetRetryTimeout(joinReportInterval)
 	for {
 		issued, err := gangpb.NewMembershipClient(conn).Join(ctx, &gangpb.JoinRequest{Secret: secret, Host: p.Name, SigningRequest: request.DER})
@@ -58,7 +60,7 @@ func (p Process) joinCluster(ctx context.Context, managers []string, token strin
 		case codes.OK:
 			return request.BuildCredentials(issued.GetCertificate(), issued.GetAuthorityCertificate())
 		case codes.Unavailable:
-			p.Logger.Warn("waiting for a manager to join", "managers", managers, "error", err)
+			p.Logger.Warn("waiting for a manager to join", "managers", conn.GetManagers(), "error", err)
 		default:
 			return nil, fmt.Errorf("join the cluster as %s: %w", p.Name, err)
 		}

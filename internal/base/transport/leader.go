@@ -33,8 +33,9 @@ var ErrNotLeader = status.Error(codes.Unavailable, "this manager is not the lead
 type LeaderConn struct {
 	managers managerList
 	// The index in managers at which calls start.
-	current      atomic.Int32
-	retryTimeout time.Duration
+	current                       atomic.Int32
+	retryTimeout, electionTimeout time.Duration
+	clusterID                     atomic.Pointer[string]
 	// resumeTimeouts is by full method name.
 	resumeTimeouts map[string]time.Duration
 	onLeaderAnswer func(announced []string)
@@ -93,6 +94,12 @@ func (c *LeaderConn) SetRetryTimeout(timeout time.Duration) {
 	c.retryTimeout = timeout
 }
 
+// SetElectionTimeout replaces the retry timeout of unary calls while most managers answer that they do not lead, so that
+// they can still elect one. It must precede the first call.
+func (c *LeaderConn) SetElectionTimeout(timeout time.Duration) {
+	c.electionTimeout = timeout
+}
+
 // SetResumeTimeouts replaces the retry timeout of unary calls, by full method name, if a leader has worked
 // on the call and some manager still answers. It must precede the first call.
 func (c *LeaderConn) SetResumeTimeouts(timeouts map[string]time.Duration) {
@@ -107,7 +114,10 @@ func (c *LeaderConn) SetFailureTimeout(getTimeout func() time.Duration) {
 
 // Invoke implements grpc.ClientConnInterface.
 func (c *LeaderConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	attemptCount := 0
 	return c.repeatCall(ctx, c.resumeTimeouts[method], func(index int) (bool, error) {
+		attemptCount++
+		ctx := c.addExpectedCluster(ctx, attemptCount <= len(c.managers.getConns()))
 		manager := c.managers.getConns()[index]
 		manager.callCount.Add(1)
 		defer manager.callCount.Add(-1)
@@ -129,7 +139,7 @@ func (c *LeaderConn) NewStream(ctx context.Context, description *grpc.StreamDesc
 				c.skipManager(index)
 			}
 		})
-		stream, err = manager.conn.NewStream(ctx, description, method, append(slices.Clip(options), onFinish)...)
+		stream, err = manager.conn.NewStream(c.addExpectedCluster(ctx, false), description, method, append(slices.Clip(options), onFinish)...)
 		if err == nil {
 			manager.callCount.Add(1)
 			context.AfterFunc(stream.Context(), func() { manager.callCount.Add(-1) })
@@ -152,7 +162,7 @@ func (c *LeaderConn) repeatCall(ctx context.Context, resumeTimeout time.Duration
 	// lastFailure is that of the newest round, and the leader's own if it has answered.
 	var lastFailure error
 	hasLeaderAnswered, hasManagerAnswered, wasHeld := false, false, false
-	delay := minRetryDelay
+	delay, followerCount := minRetryDelay, 0
 	for attempt := 1; ; attempt++ {
 		index := c.selectManager()
 		startTime := time.Now()
@@ -167,6 +177,9 @@ func (c *LeaderConn) repeatCall(ctx context.Context, resumeTimeout time.Duration
 		if !hasLeaderAnswered {
 			lastFailure, hasLeaderAnswered = err, wasConnected && !errors.Is(err, ErrNotLeader)
 		}
+		if errors.Is(err, ErrNotLeader) {
+			followerCount++
+		}
 		// A follower answers at once, so a manager that held the call for longer was the leader.
 		isHeld := wasConnected && time.Since(startTime) > maxRedirectionTime
 		if attempt == 1 || isHeld {
@@ -180,7 +193,10 @@ func (c *LeaderConn) repeatCall(ctx context.Context, resumeTimeout time.Duration
 		if wasHeld && hasManagerAnswered {
 			timeout = max(timeout, resumeTimeout)
 		}
-		if hasLeaderAnswered, hasManagerAnswered = false, false; c.retryTimeout > 0 && time.Since(firstFailure) > timeout {
+		if !hasLeaderAnswered && 2*followerCount > len(c.GetManagers()) {
+			timeout = max(timeout, c.electionTimeout)
+		}
+		if hasLeaderAnswered, hasManagerAnswered, followerCount = false, false, 0; c.retryTimeout > 0 && time.Since(firstFailure) > timeout {
 			return lastFailure
 		}
 		select {

@@ -64,14 +64,14 @@ func NewResumableGRPCServer(node *pki.Credentials, access map[string][]pki.Role)
 
 // NewJoinServer returns a server for the ProtocolJoin listener of a Mux. Its callers are not
 // authenticated, so each registered method must check a token itself.
-func NewJoinServer() *grpc.Server {
-	return grpc.NewServer(
+func NewJoinServer(options ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append(options,
 		grpc.Creds(muxCredentials{}),
 		grpc.MaxRecvMsgSize(maxJoinMessageBytes),
 		grpc.MaxHeaderListSize(maxJoinMessageBytes),
 		grpc.MaxConcurrentStreams(4),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionAge: maxJoinConnectionAge, MaxConnectionAgeGrace: keepaliveTimeout}),
-	)
+	)...)
 }
 
 func authorizeCall(ctx context.Context, node *pki.Credentials, access map[string][]pki.Role, method string) error {

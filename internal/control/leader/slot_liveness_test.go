@@ -120,7 +120,9 @@ func (r *slotRun) checkNoJobOvertakesARecovery(before, after slotView) {
 			continue
 		}
 		for _, blocked := range after.jobs {
-			isNeeded := func(name string) bool { return after.findHost(name) != nil && canUseHost(blocked, after.findHost(name)) }
+			isNeeded := func(name string) bool {
+				return after.findHost(name) != nil && canUseHost(blocked, after.findHost(name))
+			}
 			if slices.ContainsFunc(listHosts(started), isNeeded) && after.isBlocked(blocked) && before.isBlocked(before.findJob(blocked.GetId())) {
 				r.t.Fatalf("job %s has started on %v, while job %s waits: %s", started.GetId(), listHosts(started), blocked.GetId(), blocked.GetReason())
 			}

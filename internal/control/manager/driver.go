@@ -51,9 +51,10 @@ type driver struct {
 	changes      notifier
 	recordsCheck *recordsCheck
 	store        *state.Store
+	clusterID    string
 	// These are the results of the core's methods as of the newest batch.
-	isAwaitingRecords, isStarting atomic.Bool
-	logicalTime                   atomic.Uint64
+	isAwaitingRecords, isStarting, hasHosts atomic.Bool
+	logicalTime                             atomic.Uint64
 
 	// These belong to the goroutine that calls run.
 	core        *leader.Core
@@ -71,6 +72,7 @@ func newDriver(core *leader.Core, term term, agents *transport.Pool, logger *slo
 		ctx:         ctx,
 		cancel:      cancel,
 		core:        core,
+		clusterID:   core.GetClusterID(),
 		cancelCalls: map[leader.CallID]func(){},
 	}
 	d.publishCoreState()
@@ -80,6 +82,7 @@ func newDriver(core *leader.Core, term term, agents *transport.Pool, logger *slo
 func (d *driver) publishCoreState() {
 	d.isAwaitingRecords.Store(d.core.IsAwaitingRecords())
 	d.isStarting.Store(d.core.IsStarting())
+	d.hasHosts.Store(d.core.HasHosts())
 	d.logicalTime.Store(d.core.GetLogicalTime())
 }
 

@@ -133,7 +133,7 @@ func (m *manager) newServer() *grpc.Server {
 }
 
 func (m *manager) newJoinServer() *grpc.Server {
-	server := transport.NewJoinServer()
+	server := transport.NewJoinServer(transport.AnnounceManagers(m.listManagerAddresses)...)
 	gangpb.RegisterMembershipServer(server, &joinService{manager: m})
 	return server
 }
@@ -226,6 +226,11 @@ func (m *manager) beginRequest(ctx context.Context) (*request, error) {
 	d := m.driver.Load()
 	if d == nil {
 		return nil, errNotLeader
+	}
+	if !m.hasOtherManagers() {
+		if err := transport.CheckExpectedCluster(ctx, d.clusterID, d.hasHosts.Load()); err != nil {
+			return nil, err
+		}
 	}
 	// checkWitnesses comes first, because the host whose arrival ends its wait may prove that the disk is old.
 	witnessErr := m.checkWitnesses(ctx, d, caller)
