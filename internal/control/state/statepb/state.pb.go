@@ -954,9 +954,10 @@ type SavedClaim struct {
 	LockIncarnation uint64 `protobuf:"varint,3,opt,name=lock_incarnation,json=lockIncarnation" json:"lock_incarnation,omitempty"`
 	IsRename        bool   `protobuf:"varint,4,opt,name=is_rename,json=isRename" json:"is_rename,omitempty"`
 	// The job's requeue_time at the grant. A resume resets the sequence of the job's publication.
-	RequeueTime   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=requeue_time,json=requeueTime" json:"requeue_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequeueTime    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=requeue_time,json=requeueTime" json:"requeue_time,omitempty"`
+	FollowsRemoval bool                   `protobuf:"varint,1400,opt,name=follows_removal,json=followsRemoval" json:"follows_removal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SavedClaim) Reset() {
@@ -1022,6 +1023,13 @@ func (x *SavedClaim) GetRequeueTime() *timestamppb.Timestamp {
 		return x.RequeueTime
 	}
 	return nil
+}
+
+func (x *SavedClaim) GetFollowsRemoval() bool {
+	if x != nil {
+		return x.FollowsRemoval
+	}
+	return false
 }
 
 // SubmissionResult is what a replayed sbatch needs to know of a job that it has submitted.
@@ -1504,14 +1512,16 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x0fcall_generation\x18\x85\a \x01(\v2\x13.gang.v1.GenerationR\x0ecallGeneration\x120\n" +
 	"\x05usage\x18\xd4\x02 \x03(\v2\x19.gang.state.v1.DailyUsageR\x05usage\x12O\n" +
 	"\x12submission_results\x18\x86\a \x03(\v2\x1f.gang.state.v1.SubmissionResultR\x11submissionResults\x122\n" +
-	"\x06claims\x18\xb6\a \x03(\v2\x19.gang.state.v1.SavedClaimR\x06claims\"\xc1\x01\n" +
+	"\x06claims\x18\xb6\a \x03(\v2\x19.gang.state.v1.SavedClaimR\x06claims\"\xeb\x01\n" +
 	"\n" +
 	"SavedClaim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
 	"\x10lock_incarnation\x18\x03 \x01(\x04R\x0flockIncarnation\x12\x1b\n" +
 	"\tis_rename\x18\x04 \x01(\bR\bisRename\x12=\n" +
-	"\frequeue_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\"\x82\x02\n" +
+	"\frequeue_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\x12(\n" +
+	"\x0ffollows_removal\x18\xf8\n" +
+	" \x01(\bR\x0efollowsRemoval\"\x82\x02\n" +
 	"\x10SubmissionResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x15\n" +

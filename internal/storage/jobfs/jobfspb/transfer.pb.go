@@ -274,7 +274,7 @@ type Record_Note struct {
 
 type Record_Superseded struct {
 	// The job path and modification time of an earlier output that the job no longer lists, and that must not be removed.
-	// With the mode of a directory, it is one that the job still has.
+	// With the mode of a directory, it is one that the job still has. With is_omitted, the job has since removed a version with the same time.
 	Superseded *Entry `protobuf:"bytes,50,opt,name=superseded,proto3,oneof"`
 }
 
