@@ -37,6 +37,10 @@ type claim struct {
 	holder *job
 	// isContended means that another job has been denied the claim.
 	isContended bool
+	// isSingle means that the claim is known to cover only one operation.
+	isSingle bool
+	// incarnation is that of the request, or 0 after a change of leader.
+	incarnation uint64
 }
 
 // claimTable may have claims that have ended. The zero value has not been loaded from the records.
@@ -120,7 +124,10 @@ func (s *jobSet) awaitsOtherJob(j *job) bool {
 
 // answerClaimCall returns nil if call is neither a claim nor a query of claims.
 func (c *Core) answerClaimCall(j *job, call *gangpb.JobCall) *gangpb.ClaimResult {
-	if request := call.GetClaim(); request != nil {
+	if request := call.GetClaim(); request.GetIsWithdrawn() {
+		c.withdrawClaim(j, request)
+		return &gangpb.ClaimResult{}
+	} else if request != nil {
 		return c.requestClaim(j, request)
 	} else if call.GetQueryClaims() == nil {
 		return nil
@@ -139,7 +146,7 @@ func (c *Core) describeOwnClaims(j *job) *gangpb.ClaimResult {
 		switch found := c.findClaim(j, saved.GetKey()); {
 		case found == nil || found.holder != j:
 		case found.GetLockIncarnation() == 0:
-			result.OwnClaims = append(result.OwnClaims, &gangpb.Claim{Key: found.GetKey(), Sequence: found.GetSequence()})
+			result.OwnClaims = append(result.OwnClaims, &gangpb.Claim{Key: found.GetKey(), Sequence: found.GetSequence(), FollowsRemoval: found.GetFollowsRemoval()})
 		case found.isContended:
 			result.IsContended = true
 		}
@@ -147,12 +154,23 @@ func (c *Core) describeOwnClaims(j *job) *gangpb.ClaimResult {
 	return result
 }
 
+// withdrawClaim gives the claim the sequence 0, which every job has published.
+func (c *Core) withdrawClaim(j *job, request *gangpb.Claim) {
+	if found := c.findClaim(j, request.GetKey()); found != nil && found.holder == j && found.isSingle && found.GetSequence() == request.GetSequence() {
+		found.Sequence = 0
+		c.saveJob(j)
+	}
+}
+
 func (c *Core) requestClaim(j *job, request *gangpb.Claim) *gangpb.ClaimResult {
-	granted := &claim{SavedClaim: &statepb.SavedClaim{Key: request.GetKey(), Sequence: request.GetSequence(), IsRename: request.GetIsRename(), RequeueTime: j.GetRequeueTime()}, holder: j}
+	granted := &claim{holder: j, incarnation: j.GetIncarnation(), SavedClaim: &statepb.SavedClaim{
+		Key: request.GetKey(), Sequence: request.GetSequence(), IsRename: request.GetIsRename(), FollowsRemoval: request.GetFollowsRemoval(), RequeueTime: j.GetRequeueTime(),
+	}}
 	if request.GetIsLock() {
 		granted.LockIncarnation = j.GetIncarnation()
 	}
-	if existing := c.findClaim(j, request.GetKey()); existing != nil {
+	existing := c.findClaim(j, request.GetKey())
+	if granted.isSingle = existing == nil; existing != nil {
 		denial := &gangpb.ClaimResult{DeniedKeys: []uint64{request.GetKey()}, IsEnding: existing.GetSequence() != math.MaxUint64 || existing.holder.GetState().IsFinal()}
 		switch granted.isContended = existing.isContended; {
 		case existing.holder != j:
@@ -160,6 +178,8 @@ func (c *Core) requestClaim(j *job, request *gangpb.Claim) *gangpb.ClaimResult {
 				c.claims.recordLostName(j, existing)
 			}
 			return denial
+		case !request.GetIsLock() && existing.incarnation != granted.incarnation:
+			// A replay may never reach the sequence of the rolled-back run.
 		case !request.GetIsLock():
 			granted.Sequence = max(granted.GetSequence(), existing.GetSequence())
 		case existing.isContended && denial.GetIsEnding() && request.GetSequence() == math.MaxUint64 && existing.GetLockIncarnation() == j.GetIncarnation():

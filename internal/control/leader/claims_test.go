@@ -95,3 +95,27 @@ func TestLoserOfAMkdirEndsOnceTheWinnerHasPublishedIt(t *testing.T) {
 		t.Errorf("the loser is completing before the publication: %t, and after it: %t; expected only the first", wasCompleting, isCompleting)
 	}
 }
+
+func TestWithdrawalEndsOnlyTheClaimOfASingleOperation(t *testing.T) {
+	h := newHarness(t, 3)
+	holder, waiter := h.run(newPublishingSpec()), h.run(newSpec(1))
+	for _, claim := range []*gangpb.Claim{{Key: 1, Sequence: 5}, {Key: 1, Sequence: 6}, {Key: 1, Sequence: 6, IsWithdrawn: true}, {Key: 2, Sequence: 7}, {Key: 2, Sequence: 7, IsWithdrawn: true}} {
+		h.expectClaim(holder, claim, true)
+	}
+	h.failOver()
+	h.advance(time.Second)
+	h.expectClaim(waiter, &gangpb.Claim{Key: 1, Sequence: 1}, false)
+	h.expectClaim(waiter, &gangpb.Claim{Key: 2, Sequence: 2}, true)
+}
+
+func TestReplayLowersTheSequenceOfAClaim(t *testing.T) {
+	h := newHarness(t, 3)
+	holder, waiter := h.run(newPublishingSpec()), h.run(newSpec(1))
+	h.expectClaim(holder, &gangpb.Claim{Key: 1, Sequence: 90}, true)
+	h.check(h.core.RestartJob(admin, holder.GetId()))
+	h.advance(time.Second)
+	h.expectClaim(h.getJob(holder.GetId()), &gangpb.Claim{Key: 1, Sequence: 7}, true)
+	call, _ := h.expectDelivery(1, 0)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 7}})
+	h.expectClaim(waiter, &gangpb.Claim{Key: 1, Sequence: 1}, true)
+}

@@ -29,7 +29,8 @@ func (a leaderArbiter) callLeader(ctx context.Context, call *gangpb.JobCall) (re
 }
 
 func (a leaderArbiter) RequestClaim(ctx context.Context, claim jobfs.Claim) (jobfs.ClaimResult, error) {
-	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Claim{Claim: &gangpb.Claim{Key: claim.Key, Sequence: claim.Sequence, IsLock: claim.IsLock, IsRename: claim.IsRename}}})
+	request := &gangpb.Claim{Key: claim.Key, Sequence: claim.Sequence, IsLock: claim.IsLock, IsRename: claim.IsRename, IsWithdrawn: claim.IsWithdrawn, FollowsRemoval: claim.FollowsRemoval}
+	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Claim{Claim: request}})
 	return jobfs.ClaimResult{IsDenied: len(result.GetDeniedKeys()) > 0, IsEnding: result.GetIsEnding(), IsContended: result.GetIsContended()}, err
 }
 
@@ -41,7 +42,7 @@ func (a leaderArbiter) ListClaimedKeys(ctx context.Context, keys []uint64) ([]ui
 func (a leaderArbiter) DescribeOwnClaims(ctx context.Context) (own jobfs.OwnClaims, err error) {
 	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_QueryClaims{QueryClaims: &gangpb.ClaimQuery{}}})
 	for _, claim := range result.GetOwnClaims() {
-		own.Names = append(own.Names, jobfs.Claim{Key: claim.GetKey(), Sequence: claim.GetSequence()})
+		own.Names = append(own.Names, jobfs.Claim{Key: claim.GetKey(), Sequence: claim.GetSequence(), FollowsRemoval: claim.GetFollowsRemoval()})
 	}
 	own.IsLockAwaited = result.GetIsContended()
 	return own, err

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -179,13 +180,84 @@ func TestOwnDirectoryShowsArrivalsAndNoEarlierEntries(t *testing.T) {
 
 // startSuccessor starts a job that runs after the last saved cut of first, which startLiveJob has started.
 func startSuccessor(t *testing.T, first *jobfs.TestJob) *jobfs.TestJob {
-	base := first.WorkingDirectory
-	second, writer := jobfs.StartLiveJob(t, base), sparsetest.NewWriter(nil)
-	overlay := chains.Overlay{ReadImage: func(read func(sparse.Reader) error) error { return read(first.MergeImages()) }, WorkingDirectory: base, OutputDirectory: base}
-	jobfs.Check(chains.OverlayInput(context.Background(), second.Image, []chains.Overlay{overlay}, writer, chains.OverlayOptions{WorkingDirectory: base}))
-	second.Image = writer.Finish()
-	second.Restart()
-	return second
+	return jobfs.Must(startCommonSuccessor(t, first))
+}
+
+func startCommonSuccessor(t *testing.T, predecessors ...*jobfs.TestJob) (*jobfs.TestJob, error) {
+	base := predecessors[0].WorkingDirectory
+	successor, writer := jobfs.StartLiveJob(t, base), sparsetest.NewWriter(nil)
+	var overlays []chains.Overlay
+	for _, predecessor := range predecessors {
+		overlays = append(overlays, getOverlay(predecessor, ""))
+	}
+	if err := chains.OverlayInput(context.Background(), successor.Image, overlays, writer, chains.OverlayOptions{WorkingDirectory: base}); err != nil {
+		return nil, err
+	}
+	successor.Image = writer.Finish()
+	successor.Restart()
+	return successor, nil
+}
+
+func runInJob(t *testing.T, j *jobfs.TestJob, script string) *jobfs.TestJob {
+	t.Helper()
+	j.RunScript(t, j.Mount(0, 0), script)
+	return j
+}
+
+func TestSuccessorInheritsTheAppendsOfAllPredecessors(t *testing.T) {
+	header := strings.Repeat("#", 5000)
+	base := jobfs.CreateFiles(t.TempDir(), map[string]string{"log": header + "\n"})
+	appendLine := func(j *jobfs.TestJob, line string) *jobfs.TestJob {
+		return runInJob(t, j, "echo "+line+" | tee -a log >>created")
+	}
+	expectLines := func(expected string, predecessors ...*jobfs.TestJob) {
+		t.Helper()
+		mount := jobfs.Must(startCommonSuccessor(t, predecessors...)).Mount(0, 0)
+		jobfs.ExpectEqual(t, "the lines", mount.RunScript(t, "head -c 5000 log | tr -d '#'; tail -n +2 log | sort; echo /; sort created"), expected+" / "+expected)
+	}
+	first, second, equal := appendLine(jobfs.StartLiveJob(t, base), "1"), appendLine(jobfs.StartLiveJob(t, base), "2"), appendLine(jobfs.StartLiveJob(t, base), "1")
+	expectLines("1 1 2", first, second, equal)
+	left, right := appendLine(jobfs.Must(startCommonSuccessor(t, first, second)), "3"), appendLine(startSuccessor(t, first), "4")
+	expectLines("1 2 3 4", right, first, left)
+	first.WriteLiveOutput(true)
+	expectLines("1 1 2 5", first, second, equal, appendLine(jobfs.StartLiveJob(t, base), "5"))
+
+	// Nothing tells how much of a tail the longer prefix has.
+	second.WriteLiveOutput(false)
+	late := appendLine(jobfs.StartLiveJob(t, base), "6")
+	if _, err := startCommonSuccessor(t, appendLine(second, "7"), late); !errors.Is(err, chains.ErrInputLost) {
+		t.Errorf("error %v after a partial publication, expected %v", err, chains.ErrInputLost)
+	}
+}
+
+func TestRemovalOfAnInheritedFileUncoversNoEarlierVersion(t *testing.T) {
+	for _, isLive := range []bool{false, true} {
+		directory := t.TempDir()
+		var first *jobfs.TestJob
+		startAfter := func(predecessor *jobfs.TestJob) *jobfs.TestJob {
+			if isLive {
+				return startSuccessor(t, predecessor)
+			}
+			j, _ := runAfter(t, directory, "true", getOverlay(predecessor, ""))
+			return j
+		}
+		if isLive {
+			first = jobfs.StartLiveJob(t, directory)
+		} else {
+			first = jobfs.StartJob(t, directory)
+		}
+		early := runInJob(t, first, "echo early >result; touch -d @1000 result").MergeImages()
+		second := runInJob(t, startAfter(runInJob(t, first, "echo final >result")), "rm result")
+		options := transfer.ApplyOptions{WorkingDirectory: directory, HasLiveWorkingDirectory: isLive}
+		jobfs.Must(jobfs.ApplyWithLease(early, directory, options, nil))
+		for _, j := range []*jobfs.TestJob{second, startAfter(second)} {
+			jobfs.ExpectEqual(t, fmt.Sprint("the view with isLive ", isLive), j.Mount(1, 1).RunScript(t, "ls"), "")
+		}
+		options.IsFinal = true
+		jobfs.Check(options.LaterChanges.AddSuccessor(t.Context(), bytes.NewReader(jobfs.ExportStream(second)), directory, directory))
+		jobfs.Must(jobfs.ApplyWithLease(first.MergeImages(), directory, options, nil))
+		jobfs.ExpectTree(t, directory, map[string]string{})
+	}
 }
 
 func TestReplayDoesNotSeeItsLaterOutput(t *testing.T) {
@@ -402,4 +474,20 @@ func TestOverlayFillsAnOutputDirectoryInTheWorkingDirectory(t *testing.T) {
 	overlay.OutputDirectory, overlay.PrecedesUpload = filepath.Join(directory, "results"), true
 	_, mount := runAfter(t, directory, "true", overlay)
 	jobfs.ExpectEqual(t, "the level that was uploaded after the output", mount.ReadText("results/level"), "old")
+}
+
+func TestChangeOfAnInheritedFileFollowsTheAncestorsOutput(t *testing.T) {
+	for script, expected := range map[string]string{"echo $N >>log": "start other 1 2", "echo $N >state": "2"} {
+		base := jobfs.CreateFiles(t.TempDir(), map[string]string{"log": "start\n", "state": "old"})
+		first := runInJob(t, jobfs.StartLiveJob(t, base), "N=1; "+script)
+		second := runInJob(t, startSuccessor(t, first), "N=2; "+script)
+		jobfs.RunOnHost(base, "echo other >>log")
+		options := transfer.ApplyOptions{WorkingDirectory: base, HasLiveWorkingDirectory: true, IsFinal: true, UnwrittenAncestor: "first"}
+		if _, err := jobfs.ApplyWithLease(second.MergeImages(), base, options, nil); err == nil || !strings.Contains(err.Error(), "gang wait first") {
+			t.Errorf("error %v after %s, expected one that names the ancestor", err, script)
+		}
+		warnings := slices.Concat(first.WriteLiveOutput(true).Warnings, second.WriteLiveOutput(true).Warnings)
+		contents := jobfs.TestMount{Config: fsclient.MountConfig{Path: base}}.RunScript(t, "cat "+script[strings.LastIndex(script, ">")+1:])
+		jobfs.ExpectEqual(t, "the warnings and the file after "+script, strings.Join(warnings, "; ")+contents, expected)
+	}
 }

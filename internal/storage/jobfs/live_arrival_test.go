@@ -70,7 +70,7 @@ func TestUnpublishedVersionStaysTheJobs(t *testing.T) {
 	j.publish(Publication{})
 	j.waitForRecalls()
 	mount.RunScript(t, "echo second >rewritten; mv renamed moved")
-	descriptor := mount.open("open", unix.O_RDWR)
+	descriptor := j.openAndWrite("open", 0, "first")
 	defer unix.Close(descriptor)
 	RunOnHost(j.WorkingDirectory, "rm rewritten open renamed")
 	ExpectEqual(t, "the job's files", j.mounts[1].RunScript(t, "ls; cat rewritten open moved"), "moved open rewritten second first first")
@@ -370,4 +370,53 @@ func TestRemovedFileStaysHiddenWhileAPublicationAppendsToIt(t *testing.T) {
 			ExpectEqual(t, "the view after someone else's append", mount.RunScript(t, "ls"), "created kept")
 		})
 	}
+}
+
+func TestPublishedFileThatIsOpenForWritingFollowsTheBase(t *testing.T) {
+	for name, test := range map[string]struct {
+		redirection, script, expectedView, expectedFiles string
+		warningCount                                     int
+	}{
+		"edit in place":     {">", "echo user >file", "user", "file:user file:later", 0},
+		"replacement":       {">", "echo user >new; mv new file", "user", "file:job file:later file.replaced:user", 1},
+		"removal":           {">", "rm file", "absent", "file:job file:later", 0},
+		"append to a log":   {">>", "echo user >>file", "job user", "file:job file:user file:later", 0},
+		"rotation of a log": {">>", "mv file file.1", "absent", "file:later file.1:job", 0},
+		"emptied log":       {">>", "mv file file.1; : >file", "", "file:later file.1:job", 0},
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", restarts), func(t *testing.T) {
+				j := startPublishingJob(t, nil, PublishedPaths{All: true})
+				j.runAndPublish("echo job " + test.redirection + "file")
+				j.waitForRecalls()
+				descriptor := j.mounts[0].open("file", unix.O_WRONLY|unix.O_APPEND)
+				RunOnHost(j.WorkingDirectory, test.script)
+				ExpectEqual(t, "the job's view", j.mounts[1].RunScript(t, "cat file 2>/dev/null || echo absent"), test.expectedView)
+				if restarts {
+					var mount TestMount
+					mount, descriptor = j.reopenAfterRestart(j.mounts[0], descriptor, unix.O_WRONLY|unix.O_APPEND, j.Restart)
+					j.mounts = []TestMount{mount}
+					j.server.RecordPublication(j.sequence, j.unwritten)
+				}
+				Must(unix.Write(descriptor, []byte("later\n")))
+				Check(unix.Close(descriptor))
+				j.expectedWarningCount = test.warningCount
+				j.publish(Publication{IsFinal: true})
+				ExpectEqual(t, "the files", listFileContents(t, j.WorkingDirectory), test.expectedFiles)
+			})
+		}
+	}
+}
+
+func TestOwnEmptyDirectoryStaysHiddenAtEachStepOfAFetch(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, base string) {
+		j := StartLiveJob(t, base)
+		mount := j.Mount(0, 0)
+		mount.RunScript(t, "mkdir own other; touch -d @1000 own other")
+		j.Checkpoint(mount)
+		mount.RunScript(t, "rmdir own other")
+		Must(j.writeLiveOutputWithSteps(base, Additions{}, func() { ExpectEqual(t, "the job's directory", mount.RunScript(t, "ls"), "") }))
+		RunOnHost(base, "rmdir other; mkdir other")
+		ExpectEqual(t, "the directory after someone else's mkdir", mount.RunScript(t, "ls"), "other")
+	})
 }

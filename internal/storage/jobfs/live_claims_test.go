@@ -21,6 +21,8 @@ type testClaims struct {
 	mu        sync.Mutex
 	holders   map[uint64]*testArbiter
 	sequences map[uint64]uint64
+	// followsRemoval has Claim.FollowsRemoval by key.
+	followsRemoval sync.Map
 	// outage is held while no call is answered.
 	outage sync.RWMutex
 }
@@ -46,6 +48,9 @@ func (a *testArbiter) RequestClaim(_ context.Context, claim Claim) (ClaimResult,
 		a.denialCount, a.holders[claim.Key].isAwaited = a.denialCount+1, true
 		return ClaimResult{IsDenied: true, IsEnding: a.sequences[claim.Key] != HeldSequence}, nil
 	}
+	if a.followsRemoval.Store(claim.Key, claim.FollowsRemoval); claim.IsWithdrawn {
+		claim.Sequence = 0
+	}
 	a.holders[claim.Key], a.sequences[claim.Key] = a, claim.Sequence
 	return ClaimResult{}, nil
 }
@@ -61,7 +66,8 @@ func (a *testArbiter) DescribeOwnClaims(context.Context) (own OwnClaims, _ error
 	defer a.mu.Unlock()
 	for key, holder := range a.holders {
 		if holder == a && a.sequences[key] > a.published {
-			own.Names = append(own.Names, Claim{Key: key, Sequence: a.sequences[key]})
+			followsRemoval, _ := a.followsRemoval.Load(key)
+			own.Names = append(own.Names, Claim{Key: key, Sequence: a.sequences[key], FollowsRemoval: followsRemoval == true})
 		}
 	}
 	own.IsLockAwaited = a.isAwaited
@@ -355,4 +361,129 @@ func TestLockFileThatEachJobTruncatesAndWritesIsNoConflict(t *testing.T) {
 	Check(unix.Close(descriptor))
 	m.publish(m.jobs[1], true)
 	ExpectEqual(t, "the warnings and the lock file", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "cat lock*"), "third")
+}
+
+func TestOnlyATestForTheDirectoryItselfLetsALosingMkdirSucceed(t *testing.T) {
+	for script, expected := range map[string]string{
+		"test -e item/done || mkdir item":                           "lost",
+		"cat item/pid || mkdir item":                                "lost",
+		"test -d $PWD/item/ || mkdir item":                          "won",
+		"(: >item/result) || mkdir item":                            "won",
+		"test -d item/figures || mkdir -p item; mkdir item/figures": "won",
+	} {
+		m := startSharedModel(t, 0, "true")
+		m.jobs[0].mount.RunScript(t, "mkdir item item/figures")
+		ExpectEqual(t, script, m.jobs[1].mount.RunScript(t, "{ "+script+"; } 2>/dev/null && echo won || echo lost"), expected)
+	}
+}
+
+func TestEqualFilesInATestedDirectoryAreAConflictUnlessTheyAreCopiesOrLocks(t *testing.T) {
+	m := startSharedModel(t, 0, "echo 1 >namelist")
+	for _, j := range m.jobs {
+		j.mount.RunScript(t, "test -d item || mkdir item; touch item/done; cp namelist item; flock -s item/lock true")
+	}
+	for _, j := range m.jobs {
+		m.publish(j, true)
+	}
+	if len(m.warnings) != 1 || !dirformat.IsConflict(m.warnings[0]) || !strings.Contains(m.warnings[0], `item/done"`) {
+		t.Errorf("the warnings are %q, expected a conflict for item/done", m.warnings)
+	}
+}
+
+func TestRemovedDirectoryThatGuardedNothingIsFreeAtOnce(t *testing.T) {
+	m := startSharedModel(t, 0, "true")
+	m.jobs[0].mount.RunScript(t, "mkdir lock; touch guarded; rmdir lock; mkdir scratch; echo 1 >scratch/file; rm -r scratch")
+	waitUntil(t, "the claim is withdrawn", func() bool {
+		return len(Must(m.jobs[1].claims.ListClaimedKeys(t.Context(), []uint64{claimMkdir.computeKey(m.base + "/scratch")}))) == 0
+	})
+	m.jobs[1].mount.RunScript(t, "mkdir scratch && ! mkdir lock")
+}
+
+func TestRenameOfTheJobsOwnSavedEntryNeedsAClaim(t *testing.T) {
+	m := startSharedModel(t, 0, "mkdir queue")
+	creator, other := m.jobs[0], m.jobs[1]
+	creator.mount.RunScript(t, "mkdir queue/directory; touch queue/file")
+	// The server has not learned of this publication yet.
+	creator.Checkpoint(creator.mount)
+	Check(creator.startPausedTransfer(math.MaxInt64, Additions{Publication: &Publication{Paths: creator.publishedPaths}}).err)
+	const script = "for name in directory file; do mv queue/$name . 2>/dev/null && echo $name; done; true"
+	ExpectEqual(t, "the winners", creator.mount.RunScript(t, script)+";"+other.mount.RunScript(t, script), "directory file;")
+}
+
+func TestNextHolderSeesWhatWasWrittenToAnOpenFileUnderTheLock(t *testing.T) {
+	m := startSharedModel(t, 0, "touch lock list")
+	var lists []int
+	for _, j := range m.jobs {
+		lists = append(lists, j.mount.open("list", unix.O_RDWR|unix.O_APPEND))
+	}
+	for round := range 5 {
+		holder, list := m.jobs[round%2], lists[round%2]
+		lock := holder.mount.open("lock", unix.O_RDONLY)
+		Check(unix.Flock(lock, unix.LOCK_EX))
+		ExpectEqual(t, "the list", string(Must(readDescriptor(list))), "01234"[:round])
+		Must(unix.Write(list, []byte(fmt.Sprint(round))))
+		Check(errors.Join(unix.Flock(lock, unix.LOCK_UN), unix.Close(lock)))
+		holder.waitForLockClaims(t)
+		m.publish(holder, false)
+	}
+	Check(errors.Join(unix.Close(lists[0]), unix.Close(lists[1])))
+	ExpectEqual(t, "the warnings", strings.Join(m.warnings, "; "), "")
+}
+
+func TestFirstLockKeepsUnpublishedWritesToAPublishedFile(t *testing.T) {
+	m := startSharedModel(t, 0, "true")
+	j := m.jobs[0]
+	j.mount.WriteText("history", "closed ")
+	m.publish(j, false)
+	descriptor := j.mount.open("history", unix.O_RDWR|unix.O_APPEND)
+	defer unix.Close(descriptor)
+	Must(unix.Write(descriptor, []byte("open")))
+	m.publish(j, false)
+	Check(unix.Flock(descriptor, unix.LOCK_EX))
+	ExpectEqual(t, "the contents", string(Must(readDescriptor(descriptor))), "closed open")
+}
+
+func TestReadUnderANewLockReplacesAnEarlierOne(t *testing.T) {
+	m := startSharedModel(t, 0, "echo 0 >count; touch lock north south")
+	for _, j := range m.jobs {
+		descriptor := j.mount.open(j.name, unix.O_RDONLY)
+		defer unix.Close(descriptor)
+		Check(unix.Flock(descriptor, unix.LOCK_SH))
+	}
+	for round := range 4 {
+		j := m.jobs[round%2]
+		j.mount.RunScript(t, "exec 9<lock; flock 9; echo $(($(cat count) + 1)) >count; flock -u 9")
+		j.waitForLockClaims(t)
+		m.publish(j, false)
+	}
+	ExpectEqual(t, "the warnings and the counter", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "cat count*"), "4")
+}
+
+func TestChownToThePresentOwnerChangesNothing(t *testing.T) {
+	m := startSharedModel(t, 0, "touch journal")
+	j := m.jobs[0]
+	j.mount.RunScript(t, "chown $(stat -c %u:%g journal) journal")
+	ExpectEqual(t, "the demand", j.server.GetPublicationDemand(), DemandNone)
+}
+
+func TestReplaySeesTheDirectoriesThatItHadReplaced(t *testing.T) {
+	m := startSharedModel(t, 0, "mkdir -p removed/inner renamed/inner; touch removed/inner/a renamed/inner/b")
+	j := m.jobs[0]
+	j.mount.RunScript(t, "rm -r removed; mv renamed old; mkdir removed removed/inner renamed renamed/inner")
+	j.restart()
+	ExpectEqual(t, "the replay's files", j.mount.RunScript(t, "echo */*/*"), "removed/inner/a renamed/inner/b")
+}
+
+func TestClaimThatTheReplayDoesNotRepeatEndsAfterATimeout(t *testing.T) {
+	m := startSharedModel(t, 0, "true")
+	restarted, other := m.jobs[0], m.jobs[1]
+	restarted.mount.RunScript(t, "touch a b c; mkdir lock")
+	sequence := inspectServer(restarted.TestJob, func(s *Server) uint64 { return s.tree.claimSequence })
+	restarted.restart()
+	m.publish(restarted, false)
+	other.mount.RunScript(t, "! mkdir lock")
+	restarted.server.endRolledBackClaims(sequence, 0)
+	m.publish(restarted, false)
+	other.waitForCaches()
+	other.mount.RunScript(t, "mkdir lock")
 }

@@ -181,3 +181,48 @@ func TestResumeUndoesALongAppendThatWasInterrupted(t *testing.T) {
 		ExpectEqual(t, "the log", summarizeBytes(Must(os.ReadFile(directory+"/log"))), summarizeBytes([]byte("start\nother\n")))
 	}
 }
+
+func TestRemovedFileStaysHiddenAtEachStepOfAFetchOfItsAppends(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, base string) {
+		j := StartLiveJob(t, CreateFiles(base, map[string]string{"log": "start\n"}))
+		mount := j.Mount(0, 0)
+		mount.RunScript(t, "sleep 0.02; echo 1 >>log; sleep 0.02")
+		j.Checkpoint(mount)
+		mount.RunScript(t, "rm log")
+		Must(j.writeLiveOutputWithSteps(base, Additions{}, func() { ExpectEqual(t, "the job's directory", mount.RunScript(t, "cat log 2>/dev/null || ls"), "") }))
+		RunOnHost(base, "echo user >>log")
+		ExpectEqual(t, "the file after someone else's append", mount.RunScript(t, "cat log"), "start 1 user")
+	})
+}
+
+func TestListThatIsRotatedAfterAnInterruptedTransferGetsNoLineTwice(t *testing.T) {
+	j := StartLiveJob(t, CreateFiles(t.TempDir(), map[string]string{"list": "old\n"}))
+	j.runAndCheckpoint(t, "echo 1 >>list; echo 2 >>created; touch last")
+	runOnEachFileSystem(t, func(t *testing.T, parent string) {
+		for stepIndex, hasStep := 0, true; hasStep; stepIndex++ {
+			directory := CreateFiles(filepath.Join(parent, fmt.Sprint(stepIndex)), map[string]string{"list": "old\n"})
+			hasStep = j.failAtStep(directory, stepIndex)
+			RunOnHost(directory, "mv list taken-1; [ ! -e created ] || mv created taken-2")
+			Must(j.writeLiveOutputWithSteps(directory, Additions{}, func() {}))
+			ExpectEqual(t, fmt.Sprint("the lines after step ", stepIndex), listSortedLines(Must(filepath.Glob(directory+"/[a-z]*"))...), "1 2 old")
+		}
+	})
+}
+
+func TestRecordWithoutAPathTruncatesNoRenamedFile(t *testing.T) {
+	for _, line := range []string{"first", "other"} {
+		base := CreateFiles(t.TempDir(), map[string]string{"log": "start\n"})
+		j := StartLiveJob(t, base)
+		j.runAndWriteOutput(t, "echo first >>log", false)
+		// 2566f39d wrote ten fields.
+		attribute, record := transfer.GetAppendAttribute(j.server.inputID), make([]byte, 256)
+		length, err := unix.Getxattr(base+"/log", attribute, record)
+		if err != nil {
+			t.Skipf("read an extended attribute: %v", err)
+		}
+		Check(unix.Setxattr(base+"/log", attribute, []byte(strings.Join(strings.Fields(string(record[:length]))[:10], " ")), 0))
+		RunOnHost(base, "mv log archive")
+		j.runAndWriteOutput(t, "echo "+line+" >>archive", true)
+		ExpectEqual(t, "the files", listFileContents(t, base), "archive:start archive:first archive:"+line)
+	}
+}

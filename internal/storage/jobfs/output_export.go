@@ -38,12 +38,13 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	finder := FindChanges(current, manifest, ChangeOptions{RestoredInputs: restoredInputs, IsOmitted: current.IsCurrentFollower})
 	removed.addToListing(current, &finder.Changes)
 	finder.Changes.Warnings = slices.Concat(current.describeContestedDirectories(), removed.keepPrivateSources(&finder.Changes), finder.Changes.Warnings, warnings)
-	finder.Changes.Superseded, finder.Changes.DirectoryMoves = current.listSupersededVersions(), current.directoryMoves
+	finder.Changes.Superseded, finder.Changes.DirectoryMoves = removed.markRemovedVersions(current.listSupersededVersions()), current.directoryMoves
 	if additions.Publication != nil {
 		additions.Publication.selectEntries(current, finder, removed)
 	} else {
 		finder.Changes.Notes = notes
 	}
+	finder.linkRenamedInputs(manifest)
 	finder.omitWrittenVersions(additions.WrittenVersions)
 	finder.Changes.RequireCapableClient()
 	var files []SavedFile
@@ -80,6 +81,8 @@ type changeFinder struct {
 	// removedInputs starts as all inputs, and loses each path that still exists with the same type.
 	removedInputs map[string]*jobfspb.Entry
 	isRestored    map[string]bool
+	// hasInheritedTails has the inputs to which the job's ancestors have only appended.
+	hasInheritedTails map[string]bool
 }
 
 type ChangeOptions struct {
@@ -94,6 +97,12 @@ func FindChanges(current *Tree, manifest *jobfspb.InputManifest, options ChangeO
 		Changes: transfer.Listing{InputID: manifest.Id},
 		files:   map[*jobfspb.Entry]*Inode{}, firstPaths: map[*Inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
 		isRestored: map[string]bool{}, linkedInputs: map[*Inode]*jobfspb.Entry{}, options: options,
+	}
+	f.hasInheritedTails = map[string]bool{}
+	for _, change := range manifest.InheritedChanges {
+		if len(change.Tails) > 0 {
+			f.hasInheritedTails[string(change.Path)] = true
+		}
 	}
 	for _, name := range options.RestoredInputs {
 		for _, jobPath := range dirformat.ListLaterPaths(current.directoryMoves, string(name)) {
@@ -117,6 +126,21 @@ func FindChanges(current *Tree, manifest *jobfspb.InputManifest, options ChangeO
 		}
 	}
 	return f
+}
+
+// linkRenamedInputs makes the new name of an unchanged file a hard link of its old one, if a live base has other names of it. A copy would separate them.
+func (f *changeFinder) linkRenamedInputs(manifest *jobfspb.InputManifest) {
+	inputs := map[uint64]*jobfspb.Entry{}
+	for _, input := range manifest.Entries {
+		if key := input.HardLinkKey; key != 0 && input.FirstChangeTime > inputs[key].GetFirstChangeTime() {
+			inputs[key] = input
+		}
+	}
+	for entry, node := range f.files {
+		if entry.LinkedInput == nil && node.Version == 0 && !entry.IsRestoredInput {
+			entry.LinkedInput = inputs[node.live.GetHardLinkKey()]
+		}
+	}
 }
 
 // visitPath lists the changes at and below name. isInput means that the path has never been renamed,
@@ -163,7 +187,7 @@ func (f *changeFinder) visitPath(name string, node *Inode, isInput bool) {
 	case dirformat.IsSymlink(node.Mode) || dirformat.IsPipe(node.Mode):
 		f.Changes.Entries = append(f.Changes.Entries, entry)
 	case dirformat.IsRegular(node.Mode):
-		if len(node.Links) == 1 && node.live != nil && node.Mode&0o600 == 0o600 && (input == nil || isInput && input.FirstChangeTime != 0 && node.Mode == input.Mode) {
+		if len(node.Links) == 1 && node.live != nil && node.Mode&0o600 == 0o600 && (input == nil || isInput && (input.FirstChangeTime != 0 || f.hasInheritedTails[name]) && node.Mode == input.Mode) {
 			entry.AppendOffset, entry.TailStart = node.live.AppendOffset, f.tailStarts[name]
 		}
 		f.addFile(entry, node)

@@ -264,3 +264,39 @@ func TestRenamedAndEmptyDirectoriesAppearInOrder(t *testing.T) {
 	const day = "first day day/deep/a day/empty"
 	ExpectEqual(t, "the states", strings.Join(slices.Compact(states), ", "), ", first, "+day+", "+day+" day/late, "+day+" day/late done, "+day+" day/late done last")
 }
+
+func TestRepeatedFinalTransferKeepsItsConflictsAndRepeatsNoProduct(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, base string) {
+		j := StartLiveJob(t, CreateFiles(base, map[string]string{"stations": "old"}))
+		j.publishedPaths = PublishedPaths{All: true}
+		j.Restart()
+		j.runAndCheckpoint(t, "echo job >stations; echo 1 >product")
+		RunOnHost(base, "echo user >stations")
+		lease := Must(transfer.AcquireLease(t.Context(), base, "job", nil))
+		for range 2 {
+			var stream bytes.Buffer
+			Check(ExportChangesWith(t.Context(), j.MergeImages(), Additions{Publication: &Publication{Paths: j.publishedPaths, IsFinal: true}}, &stream))
+			summary := Must(lease.ApplyChanges(t.Context(), &stream, transfer.ApplyOptions{WorkingDirectory: base, HasLiveWorkingDirectory: true, IsFinal: true, HasEnded: true, MayBeRepeated: true}))
+			ExpectEqual(t, "whether there is a conflict and a record", slices.ContainsFunc(summary.Warnings, transfer.IsConflict) && summary.HasKeptRecord, true)
+			RunOnHost(base, "[ ! -e product ] || { cat product >>consumed; rm product; }")
+		}
+		Check(lease.DiscardOriginals())
+		lease.Release()
+		ExpectTree(t, base, map[string]string{"stations": `644 "job\n"`, "stations.replaced": `644 "user\n"`, "consumed": `644 "1\n"`})
+	})
+}
+
+func TestRemovalThatASharedAttributeSuppressesIsReported(t *testing.T) {
+	base := CreateFiles(t.TempDir(), map[string]string{"private/stale": "1"})
+	j := StartLiveJob(t, base)
+	RunOnHost(base, "cp -p private/stale copy")
+	j.runAndWriteOutput(t, "rm private/stale", false)
+	if _, err := unix.Getxattr(base, "user.gang.displaced."+filepath.Base(j.directory), nil); err != nil {
+		t.Skipf("read an extended attribute: %v", err)
+	}
+	// Whoever may write the directory could have set its attribute.
+	RunOnHost(base, "chmod 775 .; mv copy private/stale")
+	if warnings := j.WriteLiveOutput(true).Warnings; len(warnings) != 1 || !strings.Contains(warnings[0], `"private/stale"`) {
+		t.Errorf("the warnings are %q, expected one for private/stale", warnings)
+	}
+}

@@ -84,6 +84,19 @@ func (r removedNames) addToListing(current *Tree, changes *transfer.Listing) {
 	}
 }
 
+// markRemovedVersions takes transfer.Listing.Superseded. The job may have written a file with the same time again, and removed that.
+func (r removedNames) markRemovedVersions(versions []*jobfspb.Entry) []*jobfspb.Entry {
+	for index, version := range versions {
+		// Without an inode, the whiteout only undoes a rolled-back run.
+		whiteout := r.whiteouts[string(version.Path)]
+		if !dirformat.IsDirectory(version.Mode) && whiteout.GetOutputInode() != 0 && isWithinTimes(whiteout.OwnTimes, version.ModificationTime) {
+			versions[index] = proto.CloneOf(version)
+			versions[index].IsOmitted = true
+		}
+	}
+	return versions
+}
+
 // keepPrivateSources leaves each input that the job has moved to a private path, which no output has, at its old path or in a backup.
 // It returns the warnings.
 func (r removedNames) keepPrivateSources(changes *transfer.Listing) (warnings []string) {

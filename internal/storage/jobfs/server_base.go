@@ -28,7 +28,7 @@ type baseQuery struct {
 	// publishedSequence, if not 0, makes the examination of name follow that publication. bypassesCache makes it ask the file server for every component.
 	publishedSequence uint64
 	bypassesCache     bool
-	// markedPath, if set, is the local path of the mark that baseResult.lacksMark describes.
+	// markedPath, if set, is the local path of the mark that baseResult.mark describes.
 	markedPath string
 }
 
@@ -47,8 +47,8 @@ type baseResult struct {
 	entries map[string]*livebase.Status
 	// disprovedWhiteouts has, by name, the whiteouts that do not apply, because isArrivedDirectory holds.
 	disprovedWhiteouts map[string]*jobfspb.Whiteout
-	// lacksMark means that no transfer of the job has written the entry.
-	lacksMark bool
+	// mark says whether a transfer of the job has written the entry.
+	mark livebase.MarkState
 	// err is the failure of the examination.
 	err error
 }
@@ -105,7 +105,7 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 	result, truePath, file := &baseResult{sequence: s.lastBaseSequence, base: query.node.Base, publication: s.publication.published}, query.node.Base.getPath(), query.node.Base.file
 	c.base.byQuery[query] = result
 	c.base.pendingCount++
-	whiteouts, lostNames := query.listDirectoryWhiteouts(), s.listLostNames(query)
+	whiteouts, removedFiles, lostNames := query.listDirectoryWhiteouts(), query.listRemovedFiles(), s.listLostNames(query)
 	go func() {
 		lostNames = s.confirmLostNames(lostNames)
 		statuses, entries, err := []*livebase.Status{nil}, map[string]*livebase.Status(nil), error(nil)
@@ -132,13 +132,17 @@ func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
 				entries = map[string]*livebase.Status{query.name: statuses[1]}
 			}
 		}
+		s.hideUnfinishedAppends(truePath, entries, removedFiles)
 		maps.DeleteFunc(whiteouts, func(name string, whiteout *jobfspb.Whiteout) bool {
 			return !s.isArrivedDirectory(path.Join(truePath, name), entries[name], whiteout)
 		})
-		lacksMark := query.markedPath != "" && s.config.Base.LacksMark(s.ctx, path.Join(truePath, query.name), query.markedPath, s.inputID)
+		mark := livebase.MarkUnknown
+		if query.markedPath != "" {
+			mark = s.config.Base.FindMark(s.ctx, path.Join(truePath, query.name), query.markedPath, s.inputID)
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		result.lacksMark = lacksMark
+		result.mark = mark
 		if result.isDone, result.entries, result.disprovedWhiteouts, result.err = true, entries, whiteouts, err; err == nil {
 			result.status = statuses[0]
 			result.applyLostNames(truePath, lostNames)

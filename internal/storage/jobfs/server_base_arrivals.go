@@ -1,8 +1,11 @@
 package jobfs
 
 import (
+	"errors"
 	"path"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
@@ -13,12 +16,17 @@ import (
 // know its identity, so the whiteout matches every directory, and the server examines each that it finds. See journal/live-base.md.
 
 // listDirectoryWhiteouts returns the whiteouts that query needs for isArrivedDirectory, by name.
-func (q baseQuery) listDirectoryWhiteouts() (whiteouts map[string]*jobfspb.Whiteout) {
+func (q baseQuery) listDirectoryWhiteouts() map[string]*jobfspb.Whiteout {
+	return q.selectWhiteouts(hidesOwnDirectories)
+}
+
+// selectWhiteouts returns the selected whiteouts of the free names that query examines. isSelected also gets nil.
+func (q baseQuery) selectWhiteouts(isSelected func(*jobfspb.Whiteout) bool) (whiteouts map[string]*jobfspb.Whiteout) {
 	if q.node.Children == nil {
 		return nil
 	}
 	addWhiteout := func(name string) {
-		if whiteout := q.node.Children.Whiteouts[name]; hidesOwnDirectories(whiteout) && q.node.Children.ByName[name] == nil {
+		if whiteout := q.node.Children.Whiteouts[name]; isSelected(whiteout) && q.node.Children.ByName[name] == nil {
 			if whiteouts == nil {
 				whiteouts = map[string]*jobfspb.Whiteout{}
 			}
@@ -39,12 +47,18 @@ func (s *Server) isArrivedDirectory(truePath string, status *livebase.Status, wh
 	if status == nil || !dirformat.IsDirectory(status.Mode) || hidesVersion(whiteout, status) {
 		return false
 	}
-	if inputIDs, err := s.config.Base.ListDirectoryWriters(s.ctx, truePath); err == nil && !slices.ContainsFunc(inputIDs, s.isOwnInputID) {
+	inputIDs, err := s.config.Base.ListDirectoryWriters(s.ctx, truePath)
+	if err == nil && !slices.ContainsFunc(inputIDs, s.isOwnInputID) {
 		return true
 	}
 	// A replay must be able to create its directory again, although the user has added files to the rolled-back one.
 	if slices.Contains(whiteout.Fingerprints, outputDirectoryFingerprint) {
 		return false
+	}
+	// A transfer gives a directory the job's time before its mode, and only a change of its entries alters that.
+	if errors.Is(err, errors.ErrUnsupported) && !slices.Contains(whiteout.Fingerprints, removedDirectoryFingerprint) &&
+		status.Mode&(unix.S_ISVTX|permissionBits) != dirformat.UnmarkedDirectoryPermissions && !isStoredWithinTimes(whiteout.EmptyDirectoryTimes, status.ModificationTime) {
+		return true
 	}
 	entries, _ := s.config.Base.List(s.ctx, truePath) // A directory that cannot be listed stays hidden.
 	for _, child := range whiteout.Children {

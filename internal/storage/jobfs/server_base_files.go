@@ -107,6 +107,11 @@ func (s *Server) readBaseFile(c *call, request *jobfspb.Range) (*wire.Buffer, er
 
 // copyFromBase precedes a change of node itself. It makes node the job's own, except for the entries of a directory.
 func (s *Server) copyFromBase(c *call, node *Inode) error {
+	if node.hasSeveralBaseLinks() {
+		if err := s.updateBaseLinks(c, node); err != nil {
+			return err
+		}
+	}
 	base := node.Base
 	switch {
 	case base == nil:

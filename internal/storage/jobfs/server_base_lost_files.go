@@ -75,14 +75,9 @@ func (s *Server) takeRenamedFile(status *livebase.Status) *Inode {
 
 // requireName precedes a change of node. It returns nil once node has a name that the output will write, or the job has removed it.
 func (s *Server) requireName(c *call, node *Inode) error {
-	if node.Base.isOpen() {
-		for _, entry := range slices.Clone(node.Links) {
-			if entry.Child == nil {
-				continue
-			}
-			if err := ignoreGuestError(s.updateBaseEntry(c, entry.Parent, entry.Name)); err != nil {
-				return err
-			}
+	if node.Base.isOpen() || node.hasSeveralBaseLinks() {
+		if err := s.updateBaseLinks(c, node); err != nil {
+			return err
 		}
 	}
 	switch {
@@ -123,6 +118,21 @@ func (s *Server) requireName(c *call, node *Inode) error {
 		s.linkLostFile(node, parent, name)
 	} else {
 		s.divertLostFile(node, parent, name)
+	}
+	return nil
+}
+
+func (n *Inode) hasSeveralBaseLinks() bool { return n.Base != nil && len(n.Links) > 1 }
+
+// updateBaseLinks precedes the import of node, which would bring back the names that the host has removed since their last lookups.
+func (s *Server) updateBaseLinks(c *call, node *Inode) error {
+	for _, entry := range slices.Clone(node.Links) {
+		if entry.Child == nil {
+			continue
+		}
+		if err := ignoreGuestError(s.updateBaseEntry(c, entry.Parent, entry.Name)); err != nil {
+			return err
+		}
 	}
 	return nil
 }

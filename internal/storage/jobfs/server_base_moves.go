@@ -206,7 +206,7 @@ func (s *Server) moveDirectory(node, parent *Inode, name string) {
 	oldJobPath, oldTruePath, newTruePath := node.GetJobPath(), node.Base.getPath(), path.Join(parent.Base.getPath(), name)
 	if whiteout := previous.Parent.Children.Whiteouts[previous.Name]; whiteout != nil {
 		t.removeWhiteout(previous.Parent, previous.Name)
-		t.AddWhiteout(parent, &jobfspb.Whiteout{Name: []byte(name), Fingerprints: whiteout.Fingerprints, Children: whiteout.Children})
+		t.AddWhiteout(parent, &jobfspb.Whiteout{Name: []byte(name), Fingerprints: whiteout.Fingerprints, Children: whiteout.Children, EmptyDirectoryTimes: whiteout.EmptyDirectoryTimes})
 	}
 	t.removeBaseLink(previous)
 	t.importDirectory(parent)

@@ -34,6 +34,10 @@ func (s *Server) findPublishedSequence(entry *Link) uint64 {
 	if entry.Parent.Base == nil || entry.isBase || !dirformat.IsRegular(node.Mode) && !dirformat.IsSymlink(node.Mode) || node.Mode&dirformat.ModeUnreadable != 0 {
 		return 0
 	}
+	// A publication leaves out what has been written to an open file since it was last complete.
+	if state := node.closeState; state.isOpen && state.changeSequence > 0 && (state.changeSequence > state.sequence || state.isProvisional() && !node.isPublishedVersion()) {
+		return 0
+	}
 	if sequence := max(node.closeState.sequence, entry.findPathSequence()); node.closeState.changeSequence <= s.publication.published && s.isWrittenToBase(entry, sequence) {
 		return sequence
 	}
@@ -106,7 +110,12 @@ func (l *Link) isSupersededBy(status *livebase.Status) bool {
 		return true
 	}
 	// An append to another user's file leaves another time. The base's version then takes the place of the job's equal one.
-	return (status.Mode^node.Mode)&unix.S_IFMT != 0 || status.Size != node.size || !dirformat.IsStoredTime(time.Unix(0, status.ModificationTime), node.modificationTime)
+	return node.differsFrom(status)
+}
+
+// differsFrom compares the type, size and modification time with status, which is nil for a missing file.
+func (n *Inode) differsFrom(status *livebase.Status) bool {
+	return status == nil || (status.Mode^n.Mode)&unix.S_IFMT != 0 || status.Size != n.size || !dirformat.IsStoredTime(time.Unix(0, status.ModificationTime), n.modificationTime)
 }
 
 // checkPublishedEntries is checkPublishedEntry for the entries of directory that differ from listing.
@@ -133,7 +142,9 @@ func (n *Inode) mayBeSuperseded() bool {
 // checkPublishedEntry removes entry if it is published and superseded.
 func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
 	node, directory := entry.Child, entry.Parent
-	if !node.mayBeSuperseded() {
+	if node.isOpenPublishedVersion() {
+		return s.checkOpenPublishedEntry(c, entry)
+	} else if !node.mayBeSuperseded() {
 		return nil
 	}
 	query := baseQuery{node: directory, name: entry.Name, publishedSequence: s.findPublishedSequence(entry)}
@@ -187,10 +198,11 @@ func (s *Server) isForeignCopy(c *call, entry *Link, query baseQuery, status *li
 	if err != nil {
 		return false, ignoreGuestError(err)
 	}
-	if !result.lacksMark {
+	lacksMark := result.mark == livebase.MarkAbsent
+	if !lacksMark {
 		node.sharing.markedChangeTime = status.ChangeTime
 	}
-	return result.lacksMark, nil
+	return lacksMark, nil
 }
 
 // adoptPermissions gives the published file of entry the permissions that someone else has set, so that the job's next version keeps them.
@@ -225,6 +237,7 @@ func (s *Server) supersedeEntry(entry *Link) {
 	s.tree.addBaseInput(input)
 	s.tree.removeWhiteout(entry.Parent, entry.Name)
 	s.tree.removeBaseLink(entry)
+	s.tree.setHardLinkKey(node, 0) // A renamed file keeps its inode in the base, and the next lookup must not lead back to node.
 	node.getSharing().isSuperseded = node.isUnlinked()
 	s.retainReplacedInode(node)
 }

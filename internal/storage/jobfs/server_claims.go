@@ -24,8 +24,8 @@ const (
 
 // Claim is gangpb.Claim.
 type Claim struct {
-	Key, Sequence    uint64
-	IsLock, IsRename bool
+	Key, Sequence                                 uint64
+	IsLock, IsRename, IsWithdrawn, FollowsRemoval bool
 }
 
 // OwnClaims describes a job's claims.
@@ -78,6 +78,9 @@ type claimState struct {
 	isWatching      bool
 	// rolledBackNames has, by key, the sequences of the claims of operations that the job has yet to repeat.
 	rolledBackNames map[uint64]uint64
+	idleDirectories []idleDirectory
+	// readsSinceLock has the paths in Tree.lockedReads that the job has read since it last took a lock. It is nil until this server has granted one.
+	readsSinceLock map[string]bool
 }
 
 // findClaimedPath returns the true path of name in directory, or "" if the job's changes of it need no claim.

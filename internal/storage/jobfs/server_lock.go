@@ -151,9 +151,15 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 		if len(locks) > len(sharing.locks) && s.lockCount >= maxLockCount {
 			return wire.GuestError(unix.ENOLCK)
 		}
+		if c.isFirstLock || requested.needsClaim() {
+			s.beginLockedSection(c.node)
+		}
 		// The lock is held while the call is deferred, so that a cancellation need not find it.
 		if s.storeLocks(c.node, locks); c.isFirstLock {
 			if err := s.refreshLockedFile(c); err != nil {
+				return err
+			}
+			if err := s.refreshGuardedFiles(c); err != nil {
 				return err
 			}
 			return s.recordLockedDescriptors(c)

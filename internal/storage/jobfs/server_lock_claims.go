@@ -1,6 +1,8 @@
 package jobfs
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"path"
@@ -34,6 +36,8 @@ const (
 	minClaimPollDelay   = 10 * time.Millisecond
 	maxClaimPollDelay   = 250 * time.Millisecond
 	waiterPollPeriod    = 500 * time.Millisecond
+	// guardedFileSweepCount is the step in the size of lockClaim.guardedFiles at which closed files leave it.
+	guardedFileSweepCount = 1 << 10
 )
 
 // lockClaim exists while the job has, awaits or is ending the claim for a path.
@@ -48,6 +52,8 @@ type lockClaim struct {
 	unused chan struct{}
 	// lingers is set if the claim lasts for minClaimDuration.
 	lingers bool
+	// guardedFiles have been written since the last unlock, while the job held the lock.
+	guardedFiles map[*Inode]struct{}
 }
 
 // sharedLockProgress belongs to a call.
@@ -58,6 +64,8 @@ type sharedLockProgress struct {
 	hasQueried, hasOtherClaim, hasRefreshed bool
 	// followsInterrupt means that the owner's previous request was a wait that a signal has ended.
 	followsInterrupt bool
+	// wasDenied means that another job had the claim during the call.
+	wasDenied bool
 	// waitTime is when the call began to wait for the claim.
 	waitTime time.Time
 }
@@ -75,7 +83,7 @@ func (l heldLock) isSQLiteLock() bool {
 }
 
 func (n *Inode) hasClaimedLock() bool {
-	return slices.ContainsFunc(n.sharing.locks, heldLock.needsClaim)
+	return slices.ContainsFunc(n.getSharing().locks, heldLock.needsClaim)
 }
 
 func (l *lockClaim) isUsed() bool {
@@ -131,7 +139,7 @@ func (s *Server) claimLock(c *call, requested heldLock) error {
 	if c.lock.mayProceed = claim.isGranted || s.isArbiterUnreachable(); c.lock.mayProceed {
 		return nil
 	}
-	if c.lock.waitTime.IsZero() {
+	if c.lock.wasDenied = c.lock.wasDenied || claim.isDenied; c.lock.waitTime.IsZero() {
 		c.lock.waitTime = time.Now()
 	}
 	timeout := busyTimeout
@@ -172,7 +180,7 @@ func (s *Server) startLockClaim(node *Inode, truePath string) *lockClaim {
 	key := claimLock.computeKey(truePath)
 	claim := s.claims.locks[key]
 	if claim == nil {
-		claim = &lockClaim{truePath: truePath, nodes: map[*Inode]struct{}{}}
+		claim = &lockClaim{truePath: truePath, nodes: map[*Inode]struct{}{}, guardedFiles: map[*Inode]struct{}{}}
 		s.claims.locks[key] = claim
 		go s.runLockClaim(key, claim)
 	}
@@ -310,16 +318,29 @@ func (s *Server) sleepUnlocked(duration time.Duration) {
 	_ = retry.Sleep(s.ctx, duration) // The caller checks the context.
 }
 
-// recordUnlock follows the end of the last lock of node that needs a claim. As on NFS, that flushes the file.
+// recordUnlock follows the end of the last lock of node that needs a claim. As on NFS, that flushes the file. The next holder
+// must also see what the job has written under the lock to files that stay open.
 func (s *Server) recordUnlock(node *Inode) {
-	if claim := node.sharing.lockClaim; claim != nil {
-		s.recordSync(node)
-		claim.endIfUnused()
+	claim := node.sharing.lockClaim
+	if claim == nil {
+		return
 	}
+	compareChanges := func(first, second *Inode) int {
+		return cmp.Compare(first.closeState.changeSequence, second.closeState.changeSequence)
+	}
+	for _, guarded := range slices.SortedFunc(maps.Keys(claim.guardedFiles), compareChanges) {
+		if node.mayGuardOtherFiles() && (guarded == node || !guarded.hasClaimedLock()) {
+			s.recordSync(guarded)
+		}
+	}
+	clear(claim.guardedFiles)
+	s.recordSync(node)
+	claim.endIfUnused()
 }
 
 // recordGuardedChange follows a change in directory.
 func (s *Server) recordGuardedChange(directory *Inode) {
+	s.claims.idleDirectories = slices.DeleteFunc(s.claims.idleDirectories, func(idle idleDirectory) bool { return directory.Base != nil && !idle.node.contains(directory) })
 	for _, claim := range s.claims.locks {
 		if directory.Base != nil && claim.isUsed() {
 			s.claims.guardedChangeCount++
@@ -330,8 +351,17 @@ func (s *Server) recordGuardedChange(directory *Inode) {
 
 // recordGuardedWrite follows a write to node. Even an append counts, because the next holder may test the file's size.
 func (s *Server) recordGuardedWrite(node *Inode) {
-	if len(s.claims.locks) > 0 && len(node.Links) > 0 && !isLogEntry(node.Links[0], s.config.PublishedPaths.Logs) {
-		s.recordGuardedChange(node.getParent())
+	if len(s.claims.locks)+len(s.claims.idleDirectories) == 0 || len(node.Links) == 0 || isLogEntry(node.Links[0], s.config.PublishedPaths.Logs) {
+		return
+	}
+	s.recordGuardedChange(node.getParent())
+	for _, claim := range s.claims.locks {
+		if node.getParent().Base != nil && claim.isUsed() {
+			if len(claim.guardedFiles)%guardedFileSweepCount == guardedFileSweepCount-1 {
+				maps.DeleteFunc(claim.guardedFiles, func(other *Inode, _ struct{}) bool { return !other.closeState.isOpen })
+			}
+			claim.guardedFiles[node] = struct{}{}
+		}
 	}
 }
 

@@ -64,19 +64,36 @@ func (s *Server) refreshLockedFile(c *call) error {
 	case node.Base != nil && node.Base.isBusy:
 		return s.runBaseTask(c, node, nil)
 	}
-	directory, name := s.tree.findLockedName(node)
-	// Under a lease, even the requester's host may have written the file.
-	if recallLeases(node, func(*session, heldLease) bool { return true }) {
-		node.sharing.leaseWaiters = append(node.sharing.leaseWaiters, c)
-		return errDeferred
+	// HDF5 reads the size before it tries the lock. On Linux, that attempt would have failed while the other job had the lock.
+	if request := c.request.GetSetLock(); c.lock.wasDenied && !request.Wait && request.GetLock().GetIsFlock() && node.size > 0 && status.Size != node.size {
+		return s.refuseLock(c, newRequestedLock(c.mount, request))
 	}
+	directory, name := s.tree.findLockedName(node)
 	entry := directory.Children.ByName[name]
-	if err := prepareChange(c, directory, entry.getChild()); err != nil {
+	if err := prepareMove(c, node, directory, entry.getChild()); err != nil {
 		return err
 	}
 	// An unpublished truncation applies to the newer version too.
 	isTruncated := entry.getChild() == node && node.Base == nil && node.isOnlyOpened() && !node.isPublishedVersion() && (entry.IsInput || node.closeState.rewriteSequence > 0)
-	switch {
+	s.moveDescriptors(node, directory, name, status)
+	if c.lock.hasRefreshed = true; isTruncated {
+		return s.resizeFile(c, node, 0)
+	}
+	return ignoreGuestError(s.holdBaseFile(c, node))
+}
+
+// prepareMove is prepareChange for others, once no host has a lease on node. Under one, even the requester's host may have written the file.
+func prepareMove(c *call, node *Inode, others ...*Inode) error {
+	if recallLeases(node, func(*session, heldLease) bool { return true }) {
+		node.sharing.leaseWaiters = append(node.sharing.leaseWaiters, c)
+		return errDeferred
+	}
+	return prepareChange(c, others...)
+}
+
+// moveDescriptors makes node the base link for status at name in directory.
+func (s *Server) moveDescriptors(node, directory *Inode, name string, status *livebase.Status) {
+	switch entry := directory.Children.ByName[name]; {
 	case entry == nil:
 	case entry.isBase:
 		s.dropBaseLink(entry)
@@ -88,13 +105,28 @@ func (s *Server) refreshLockedFile(c *call) error {
 	s.setFileSize(node, 0)
 	s.tree.setHardLinkKey(node, 0)
 	node.Base, node.live, node.Version, node.closeState = &baseState{}, &jobfspb.LiveState{WasRead: true}, 0, closeState{isOpen: node.closeState.isOpen}
-	node.sharing.isSuperseded, node.sharing.publishedSequence, c.lock.hasRefreshed = false, 0, true
+	node.sharing.isSuperseded, node.sharing.publishedSequence = false, 0
 	s.tree.insertBaseLink(directory, name, node)
 	s.tree.applyStatus(node, path.Join(directory.Base.getPath(), name), status)
-	if isTruncated {
-		return s.resizeFile(c, node, 0)
+}
+
+// refreshGuardedFiles follows the first lock of c.node. The rank may read through descriptors what the previous holder has written to other files.
+func (s *Server) refreshGuardedFiles(c *call) error {
+	if c.node.sharing.lockClaim == nil || !c.node.mayGuardOtherFiles() {
+		return nil
 	}
-	return ignoreGuestError(s.holdBaseFile(c, node))
+	for node := range c.mount.openInodes {
+		if !node.isOpenPublishedVersion() {
+			continue
+		}
+		if err := s.checkPublishedEntry(c, node.Links[0]); err != nil && (!errors.Is(err, errDeferred) || c.base.pendingCount == 0) {
+			return ignoreGuestError(err)
+		}
+	}
+	if c.base.pendingCount > 0 {
+		return errDeferred
+	}
+	return nil
 }
 
 // checkTransaction follows SQLite's lock for writing. If the transaction has read an older version, EAGAIN makes SQLite begin it again.
@@ -103,6 +135,11 @@ func (s *Server) checkTransaction(c *call, requested heldLock) error {
 	if status == nil || errors.Is(err, errDeferred) {
 		return err
 	}
+	return s.refuseLock(c, requested)
+}
+
+// refuseLock ends requested, which c has just taken.
+func (s *Server) refuseLock(c *call, requested heldLock) error {
 	requested.kind = jobfspb.Lock_TYPE_UNLOCKED
 	s.storeLocks(c.node, applyLock(c.node.sharing.locks, requested))
 	return wire.GuestError(unix.EAGAIN)

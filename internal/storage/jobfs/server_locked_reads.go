@@ -32,6 +32,17 @@ func (s *Server) updateBaseLocks(node *Inode) {
 	}
 }
 
+// beginLockedSection precedes a lock of node. A read after it replaces an earlier one, although the job may have held another lock all the time.
+func (s *Server) beginLockedSection(node *Inode) {
+	if node.getParent().Base != nil || node.isLostFile() {
+		s.claims.readsSinceLock = map[string]bool{}
+	}
+	// Each job may have created a lock file or database in a directory that it had tested for.
+	if node.live.GetIsExclusive() && node.getParent().live.GetIsExclusive() {
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = false })
+	}
+}
+
 // recordLockedDescriptors follows the first lock of c.node, and covers the reads from descriptors that are open already.
 func (s *Server) recordLockedDescriptors(c *call) error {
 	node := c.node
@@ -60,17 +71,22 @@ func (s *Server) recordLockedRead(node *Inode) {
 	}
 	for _, entry := range node.Links {
 		jobPath := entry.getJobPath()
-		// The job may still use its first read of a guarded file.
-		if previous := s.tree.lockedReads[jobPath]; entry.Parent.Base != nil && (previous.GetMode() == 0 || !s.isGuarded(node)) {
+		// The job may still use its first read of a guarded file, until it takes another lock.
+		if entry.Parent.Base != nil && (s.tree.lockedReads[jobPath].GetMode() == 0 || !s.isGuarded(node) || s.claims.readsSinceLock != nil && !s.claims.readsSinceLock[jobPath]) {
+			if s.claims.readsSinceLock != nil && len(s.claims.readsSinceLock) < maxLockedReadCount {
+				s.claims.readsSinceLock[jobPath] = true
+			}
 			s.tree.addLockedRead(&jobfspb.Entry{Path: []byte(jobPath), Mode: node.Mode, Size: node.size, ModificationTime: node.modificationTime})
 		}
 	}
 }
 
+func (n *Inode) mayGuardOtherFiles() bool { return n.Version == 0 || n.size <= maxLockFileBytes }
+
 // isGuarded reports whether the job holds a lock that may be meant for node. HDF5 locks each file that it writes, for as long as that is open.
 func (s *Server) isGuarded(node *Inode) bool {
 	for locked := range s.baseLocks {
-		if locked == node || locked.Version == 0 || locked.size <= maxLockFileBytes {
+		if locked == node || locked.mayGuardOtherFiles() {
 			return true
 		}
 	}

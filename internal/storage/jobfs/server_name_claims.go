@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/base/retry"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
@@ -26,7 +27,17 @@ const (
 	maxLostNameCount = 1 << 14
 	// lostNameTimeout bounds the wait of an examination for the arbiter.
 	lostNameTimeout = time.Second
+	// rolledBackClaimTimeout exceeds the time between the early cuts of most jobs, which a replay needs to reach its operations.
+	rolledBackClaimTimeout = 5 * time.Minute
+	// maxIdleDirectoryCount bounds claimState.idleDirectories, which are nested.
+	maxIdleDirectoryCount = 16
 )
+
+// idleDirectory has been created with claim, and the job has since changed nothing outside it.
+type idleDirectory struct {
+	node  *Inode
+	claim Claim
+}
 
 // nameClaim belongs to a call.
 type nameClaim struct {
@@ -55,7 +66,7 @@ func (s *Server) claimName(c *call, directory *Inode, lost *lostName, isVisible 
 		return false, nil
 	}
 	claim, name := &nameClaim{Claim: Claim{Key: key, Sequence: s.tree.takeSequence(), IsRename: lost.kind == claimRename}}, path.Base(lost.truePath)
-	c.base.claim = claim
+	claim.FollowsRemoval, c.base.claim = directory.Children.Whiteouts[name] != nil, claim
 	var result ClaimResult
 	return false, s.startArbiterTask(c, func() {
 		// An error means that the incarnation has ended.
@@ -102,9 +113,34 @@ func (s *Server) claimMkdir(c *call, create *jobfspb.Create) (isContested bool, 
 	return isDenied, err
 }
 
-// claimRename precedes the renaming of source.
+// recordMkdir follows the creation of node, which may be of any type but a regular file.
+func (s *Server) recordMkdir(c *call, node *Inode, create *jobfspb.Create) {
+	claim := c.base.claim
+	if claim != nil {
+		delete(s.claims.rolledBackNames, claim.Key)
+	}
+	// After a test, every job gets the directory. If each took it for its own, they write the same files, which must then conflict even if they are equal.
+	if node.Children != nil && (claim != nil && create.FollowsCheck || c.node.live.GetIsExclusive()) {
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
+	}
+	if claim != nil && claim.isGranted && len(s.claims.idleDirectories) < maxIdleDirectoryCount {
+		s.claims.idleDirectories = append(s.claims.idleDirectories, idleDirectory{node, claim.Claim})
+	}
+}
+
+// withdrawMkdirClaim precedes the removal of node. A directory that no snapshot has had, and that has guarded no change, leaves nothing to publish.
+func (s *Server) withdrawMkdirClaim(node *Inode) {
+	for _, idle := range s.claims.idleDirectories {
+		if claim := idle.claim; idle.node == node && claim.Sequence > s.publication.saved {
+			claim.IsWithdrawn = true
+			go func() { _, _ = s.config.Arbiter.RequestClaim(s.ctx, claim) }() // Otherwise the claim ends with the next publication.
+		}
+	}
+}
+
+// claimRename precedes the renaming of source. Other jobs may find whatever a snapshot has had at its path, even if that is not published yet.
 func (s *Server) claimRename(c *call, source *Link) error {
-	if !source.isBase && !source.isInputOfBase() && s.findPublishedSequence(source) == 0 {
+	if !source.isBase && !source.isInputOfBase() && source.findPathSequence() > max(s.publication.saved, s.publication.loaded) {
 		return nil
 	}
 	truePath := s.findClaimedPath(source.Parent, source.Name)
@@ -148,16 +184,33 @@ func (s *Server) restoreNameClaims(ctx context.Context) {
 		defer cancel()
 		own, _ := s.config.Arbiter.DescribeOwnClaims(ctx) // A job must start without the arbiter too.
 		s.claims.rolledBackNames = map[uint64]uint64{}
+		var lastClaimSequence uint64
 		for _, claim := range own.Names {
-			if claim.Sequence > s.tree.lastSequence {
+			if lastClaimSequence = max(lastClaimSequence, claim.Sequence); claim.Sequence > s.tree.lastSequence && !claim.FollowsRemoval {
 				s.claims.rolledBackNames[claim.Key] = claim.Sequence
 			}
+		}
+		if lastClaimSequence > s.tree.lastSequence && lastClaimSequence != HeldSequence {
+			go s.endRolledBackClaims(lastClaimSequence, rolledBackClaimTimeout)
 		}
 	}
 	for _, node := range s.tree.Inodes {
 		if node.isPlaceholder() {
 			s.addLostName(&lostName{kind: claimMkdir, truePath: node.Base.getPath(), placeholder: describePlaceholder(node, node.Mode)})
 		}
+	}
+}
+
+// endRolledBackClaims lets a publication reach sequence after timeout, because the replay need not repeat an operation. It takes the lock.
+func (s *Server) endRolledBackClaims(sequence uint64, timeout time.Duration) {
+	if retry.Sleep(s.ctx, timeout) != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tree.lastSequence < sequence {
+		s.tree.lastSequence = sequence
+		s.requirePublication(sequence)
 	}
 }
 

@@ -131,6 +131,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	}
 	if !dirformat.IsRegular(node.Mode) {
 		s.recordNewName(c.node, create.Name)
+		s.recordMkdir(c, node, create)
 	} else {
 		s.markContentsChanged(c, node, 0, 0, 0, now)
 		if create.Open != nil {
@@ -144,7 +145,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 
 // recordLiveCreation follows the creation and opening of node, and notes whether it may be a lock or a shared log.
 func recordLiveCreation(parent, node *Inode, create *jobfspb.Create) {
-	if parent.Base != nil && !create.AllowExisting && !create.IsCopy {
+	if parent.Base != nil && (!create.AllowExisting || parent.live.GetIsExclusive()) && !create.IsCopy {
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
 	}
 	if parent.Base != nil && create.IsForAppends && parent.Children.Whiteouts[string(create.Name)] == nil {
@@ -231,6 +232,7 @@ func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
 	s.tree.forgetLockedAbsence(entry)
 	s.removePlaceholder(entry)
 	s.tree.beginEntryChange(c.node, entry.Name)
+	s.withdrawMkdirClaim(node)
 	s.recordRemoval(entry)
 	s.tree.removeLink(entry, time.Now().UnixNano())
 	s.retainReplacedInode(node)

@@ -82,6 +82,8 @@ type publicationState struct {
 	lastClose, lastChange uint64
 	// saved is that of the newest snapshot that was not discarded, and previousSaved that of the one before.
 	saved, previousSaved uint64
+	// loaded is that of the image from which the server has started.
+	loaded uint64
 	// publishable is that of the newest snapshot whose cut was not aborted, and previousPublishable that of the one before.
 	// A cut can be aborted after its snapshot has been accepted.
 	publishable, previousPublishable uint64
@@ -98,7 +100,7 @@ type publicationState struct {
 func (s *Server) startPublication() {
 	s.publication = publicationState{
 		isTracking: s.config.TracksCloses || !s.config.PublishedPaths.IsEmpty() || s.tree.lastSequence > 0,
-		lastClose:  s.tree.lastSequence, advanced: make(chan struct{}),
+		lastClose:  s.tree.lastSequence, loaded: s.tree.lastSequence, advanced: make(chan struct{}),
 	}
 }
 

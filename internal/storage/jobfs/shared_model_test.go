@@ -20,15 +20,7 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/fsclient"
 )
 
-var (
-	sharedSeedCount  = flag.Uint64("shared-seed-count", 8, "the number of seeds of each test of a shared directory")
-	sharedOperations = flag.String("shared-operations", "", "the names in failingOperations that those tests also use, separated by commas")
-)
-
-// failingOperations are left out of the tests of a shared directory, because some seeds fail with them. The values are the reasons.
-var failingOperations = map[string]string{
-	"hard-link": "a rename may separate a file from its other hard links, and a resume may miss the original of one",
-}
+var sharedSeedCount = flag.Uint64("shared-seed-count", 8, "the number of seeds of each test of a shared directory")
 
 // sharedModelInput has times that no file system rounds to the same value.
 const sharedModelInput = `mkdir -p d/s e; n=0; for f in a b d/a d/b e/a d/s/a; do echo old-$f >$f; touch -d @16000000$((n += 1))0 $f; done; ln -s a l`
@@ -112,12 +104,9 @@ func (j *sharedJob) waitForCaches() {
 	Check(unix.Statfs(j.mount.Config.Path, &unix.Statfs_t{})) // Its response follows the recalls.
 }
 
-// pickOperation returns one of names that is not among the unused failingOperations.
+// pickOperation does not depend on the order of names.
 func (m *sharedModel) pickOperation(names ...string) string {
-	names = slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool {
-		return failingOperations[name] != "" && !slices.Contains(strings.Split(*sharedOperations, ","), name)
-	})
-	return m.pick(names...)
+	return m.pick(slices.Sorted(slices.Values(names))...)
 }
 
 func (m *sharedModel) pick(values ...string) string { return values[m.random.IntN(len(values))] }
@@ -160,15 +149,21 @@ func TestRandomSharedDirectoryMatchesAPlainDirectory(t *testing.T) {
 func TestShortHistoriesMatchAPlainDirectory(t *testing.T) {
 	const deliver = "echo same >%[1]s.new && touch -d @1500000000 %[1]s.new && mv -T %[1]s.new %[1]s"
 	for name, turns := range map[string][]string{
-		"equal file under another name": {"south: " + fmt.Sprintf(deliver, "d/a") + " ;; " + fmt.Sprintf(deliver, "d/b"), "user: mv d/a d/b", "south: rm d/b"},
-		"touched input that is copied":  {"south: true => resume b", "south: touch b", "north: true => resume b", "south: sed -i s/old/new/ b"},
-		"touched input that is edited":  {"north: echo 1 >>e/b", "user: rm e/b; echo 2 >e/b", "north: touch e/b", "user: echo 3 >e/b", "north: view"},
-		"mode of a restored input":      {"north: true => resume-unseen b", "north: touch b ;; chmod 600 b", "north: view"},
-		"mode in a renamed directory":   {"south: echo 1 >d/b", "north: chmod 600 d/b", "south: rm -r e ;; mv -T d e"},
-		"mode before a rolled-back run": {"south: echo 1 >b", "user: chmod 640 b", "south: true => resume-unseen b"},
-		"later link of a product":       {"north: mv e/a a", "north: ln a e/a", "south: chmod 640 a"},
-		"resume with hard links":        {"north: rm b", "north: ln d/a b", "south: view => resume b"},
-		"link to a restored input":      {"south: true => resume b", "north: ln b d/c", "south: echo 1 >>b"},
+		"equal file under another name":  {"south: " + fmt.Sprintf(deliver, "d/a") + " ;; " + fmt.Sprintf(deliver, "d/b"), "user: mv d/a d/b", "south: rm d/b"},
+		"touched input that is copied":   {"south: true => resume b", "south: touch b", "north: true => resume b", "south: sed -i s/old/new/ b"},
+		"touched input that is edited":   {"north: echo 1 >>e/b", "user: rm e/b; echo 2 >e/b", "north: touch e/b", "user: echo 3 >e/b", "north: view"},
+		"mode of a restored input":       {"north: true => resume-unseen b", "north: touch b ;; chmod 600 b", "north: view"},
+		"mode in a renamed directory":    {"south: echo 1 >d/b", "north: chmod 600 d/b", "south: rm -r e ;; mv -T d e"},
+		"mode before a rolled-back run":  {"south: echo 1 >b", "user: chmod 640 b", "south: true => resume-unseen b"},
+		"later link of a product":        {"north: mv e/a a", "north: ln a e/a", "south: chmod 640 a"},
+		"resume with hard links":         {"north: rm b", "north: ln d/a b", "south: view => resume b"},
+		"write to a renamed link":        {"user: ln a e/c", "south: mv e/c c", "south: echo 1 >c", "north: mv e f ;; ln a f/c", "north: mv f e", "south: echo 2 >a"},
+		"chain of renamed links":         {"user: ln a e/c ;; ln b e/d", "south: mv b c ;; mv a b ;; mkdir a ;; chmod 600 c ;; touch b", "north: echo 1 >e/c ;; echo 2 >e/d"},
+		"link that is found late":        {"user: ln a d/c ;; ln a e/c", "south: mv e f", "south: view", "south: echo 1 >f/c"},
+		"resume with a published link":   {"south: ln b c => resume b"},
+		"link that the host has removed": {"user: ln a c ;; ln b e/c", "north: view", "south: rm a b", "north: echo 1 >c ;; chmod 600 e/c ;; echo 2 >e/c"},
+		"equal version that is removed":  {"south: " + fmt.Sprintf(deliver, "a"), "north: echo 1 >a", "south: " + fmt.Sprintf(deliver, "a"), "south: rm a"},
+		"link to a restored input":       {"south: true => resume b", "north: ln b d/c", "south: echo 1 >>b"},
 	} {
 		t.Run(name, func(t *testing.T) { startSharedModel(t, 0, sharedModelInput).runTurns(turns) })
 	}

@@ -2,7 +2,6 @@ package jobfs
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"os"
 	"path"
@@ -70,7 +69,7 @@ func (n *Inode) encodeLiveState() *jobfspb.LiveState {
 	if n.Children == nil || len(n.Children.Whiteouts) == 0 {
 		return n.live
 	}
-	return &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes(), SeenPublication: n.live.GetSeenPublication(), Whiteouts: sortWhiteouts(n.Children.Whiteouts)}
+	return &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes(), SeenPublication: n.live.GetSeenPublication(), IsExclusive: n.live.GetIsExclusive(), Whiteouts: sortWhiteouts(n.Children.Whiteouts)}
 }
 
 func (t *Tree) decodeLiveState(node *Inode, record *jobfspb.Inode) {
@@ -83,7 +82,7 @@ func (t *Tree) decodeLiveState(node *Inode, record *jobfspb.Inode) {
 		for _, whiteout := range node.live.Whiteouts {
 			t.AddWhiteout(node, whiteout)
 		}
-		node.live = &jobfspb.LiveState{SavedTimes: node.live.SavedTimes, SeenPublication: node.live.SeenPublication}
+		node.live = &jobfspb.LiveState{SavedTimes: node.live.SavedTimes, SeenPublication: node.live.SeenPublication, IsExclusive: node.live.IsExclusive}
 	}
 	node.record = record
 }
@@ -312,7 +311,11 @@ func (t *Tree) AddBaseLink(directory *Inode, name string, status *livebase.Statu
 
 // findKnownInode returns the inode that stands for status under another name, or stood for it, or nil.
 func (t *Tree) findKnownInode(status *livebase.Status) *Inode {
-	return cmp.Or(t.baseHardLinks[computeHardLinkKey(status)], t.takeLostDirectory(status))
+	// The job's copy of a published file is about to be handed over.
+	if node := t.baseHardLinks[computeHardLinkKey(status)]; node != nil && !node.mayBeSuperseded() {
+		return node
+	}
+	return t.takeLostDirectory(status)
 }
 
 // addBaseLinkTo is addBaseLink for node, or for a new inode if that is nil.

@@ -42,6 +42,25 @@ func (n *Inode) extendSavedTimes() {
 	n.updateLiveState(func(live *jobfspb.LiveState) { live.SavedTimes = joinTimes(saved, added) })
 }
 
+// ListEarlierVersions returns a whiteout for the versions of n that transfers of earlier snapshots or partial appends may have left at name, or nil.
+func (n *Inode) ListEarlierVersions(name string) *jobfspb.Whiteout {
+	times := n.live.GetSavedTimes()
+	if times == nil || n.Children != nil || times.First == times.Last && !n.hasOnlyAppends() {
+		return nil
+	}
+	return &jobfspb.Whiteout{Name: []byte(name), OwnTimes: times}
+}
+
+// IsEarlierVersion reports whether whiteout, which may be nil, hides upload by its time.
+func IsEarlierVersion(whiteout *jobfspb.Whiteout, upload *jobfspb.Entry) bool {
+	return !dirformat.IsDirectory(upload.Mode) && isStoredWithinTimes(whiteout.GetOwnTimes(), upload.ModificationTime)
+}
+
+// GetAppendOffset returns the size at which the job began to append to n, unless it has made any other change of the contents.
+func (n *Inode) GetAppendOffset() (offset uint64, hasOnlyAppends bool) {
+	return n.live.GetAppendOffset(), n.hasOnlyAppends()
+}
+
 func isWithinTimes(times *jobfspb.TimeRange, instant int64) bool {
 	return slices.ContainsFunc(listIntervals(times), func(interval timeInterval) bool { return interval.first <= instant && instant <= interval.last })
 }

@@ -96,13 +96,13 @@ func JoinWhiteouts(a, b *jobfspb.Whiteout) *jobfspb.Whiteout {
 	return &jobfspb.Whiteout{
 		Name: b.Name, Fingerprints: fingerprints, OwnTimes: joinTimes(a.OwnTimes, b.OwnTimes), Children: joinWhiteoutLists(a.Children, b.Children),
 		Sequence: max(a.Sequence, b.Sequence), InputInode: cmp.Or(b.InputInode, a.InputInode), OutputInode: cmp.Or(b.OutputInode, a.OutputInode),
-		IsInputRenamed: b.IsInputRenamed || b.InputInode == 0 && a.IsInputRenamed,
+		IsInputRenamed: b.IsInputRenamed || b.InputInode == 0 && a.IsInputRenamed, EmptyDirectoryTimes: joinTimes(a.EmptyDirectoryTimes, b.EmptyDirectoryTimes),
 	}
 }
 
 // SelectHiddenVersions returns whiteout without the sequences and inodes of its job, for the tree of another.
 func SelectHiddenVersions(whiteout *jobfspb.Whiteout) *jobfspb.Whiteout {
-	selected := &jobfspb.Whiteout{Name: whiteout.Name, Fingerprints: whiteout.Fingerprints, OwnTimes: whiteout.OwnTimes}
+	selected := &jobfspb.Whiteout{Name: whiteout.Name, Fingerprints: whiteout.Fingerprints, OwnTimes: whiteout.OwnTimes, EmptyDirectoryTimes: whiteout.EmptyDirectoryTimes}
 	for _, child := range whiteout.Children {
 		selected.Children = append(selected.Children, SelectHiddenVersions(child))
 	}
@@ -143,7 +143,7 @@ func isHiddenBy(whiteout *jobfspb.Whiteout, status *livebase.Status) bool {
 }
 
 func hidesOwnDirectories(whiteout *jobfspb.Whiteout) bool {
-	return slices.Contains(whiteout.GetFingerprints(), removedDirectoryFingerprint) || slices.Contains(whiteout.GetFingerprints(), outputDirectoryFingerprint)
+	return whiteout.GetEmptyDirectoryTimes() != nil || slices.Contains(whiteout.GetFingerprints(), removedDirectoryFingerprint) || slices.Contains(whiteout.GetFingerprints(), outputDirectoryFingerprint)
 }
 
 // hidesVersion reports whether whiteout, which may be nil, hides status whoever has written it.
@@ -166,6 +166,8 @@ func (l *Link) buildWhiteout(sequence uint64) *jobfspb.Whiteout {
 	}
 	if node.Children == nil {
 		whiteout.OwnTimes, whiteout.OutputInode = node.live.GetSavedTimes(), node.number
+	} else if l.isUnusedDirectory() {
+		whiteout.EmptyDirectoryTimes = &jobfspb.TimeRange{First: node.modificationTime, Last: node.modificationTime}
 	} else {
 		var children []*jobfspb.Whiteout
 		for entry := range node.Children.iterateAfter(0) {
@@ -176,6 +178,13 @@ func (l *Link) buildWhiteout(sequence uint64) *jobfspb.Whiteout {
 		whiteout.Fingerprints, whiteout.Children = l.listDirectoryFingerprints(), joinWhiteoutLists(sortWhiteouts(node.Children.Whiteouts), children)
 	}
 	return omitEmptyWhiteout(whiteout)
+}
+
+// isUnusedDirectory reports whether l is a directory that the job has created, that the base lacks, and that was empty and unchanged in all its snapshots.
+func (l *Link) isUnusedDirectory() bool {
+	node, times := l.Child, l.Child.live.GetSavedTimes()
+	return node.Base != nil && node.Base.reference.Inode == 0 && node.IsCreatedDirectory() && len(node.Children.ByName)+len(node.Children.Whiteouts) == 0 &&
+		times != nil && times.First == node.modificationTime
 }
 
 // listDirectoryFingerprints returns what hides the directory of l once the job has removed it. It follows an examination of the base.
@@ -196,7 +205,7 @@ func (l *Link) listDirectoryFingerprints() (fingerprints []uint64) {
 }
 
 func omitEmptyWhiteout(whiteout *jobfspb.Whiteout) *jobfspb.Whiteout {
-	if whiteout.OwnTimes == nil && whiteout.InputInode == 0 && len(whiteout.Fingerprints)+len(whiteout.Children) == 0 {
+	if whiteout.OwnTimes == nil && whiteout.EmptyDirectoryTimes == nil && whiteout.InputInode == 0 && len(whiteout.Fingerprints)+len(whiteout.Children) == 0 {
 		return nil
 	}
 	return whiteout

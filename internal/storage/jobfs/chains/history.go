@@ -45,6 +45,8 @@ type pathContents struct {
 	// lostInput is set if entry is nil because lostBy, a member of an ensemble of the second release, kept no original of that file.
 	lostInput *jobfspb.Entry
 	lostBy    string
+	// tails is jobfspb.InheritedChange.Tails.
+	tails []*jobfspb.InheritedChange_Tail
 }
 
 // pathChange is jobfspb.InheritedChange in memory.
@@ -65,7 +67,7 @@ func newChainHistory() *chainHistory {
 
 func decodePathChange(saved *jobfspb.InheritedChange) *pathChange {
 	return &pathChange{
-		pathContents: pathContents{contentsAuthor: saved.ContentsAuthor}, baseFingerprints: saved.BaseFingerprints, whiteout: saved.Whiteout,
+		pathContents: pathContents{contentsAuthor: saved.ContentsAuthor, tails: saved.Tails}, baseFingerprints: saved.BaseFingerprints, whiteout: saved.Whiteout,
 		modeAuthor: saved.ModeAuthor, mode: saved.Mode, groupID: saved.GroupId, timeAuthor: saved.TimeAuthor, modificationTime: saved.ModificationTime,
 	}
 }
@@ -75,7 +77,7 @@ func (h *chainHistory) encodeInto(manifest *jobfspb.InputManifest) {
 	for _, name := range slices.Sorted(maps.Keys(h.paths)) {
 		c := h.paths[name]
 		manifest.InheritedChanges = append(manifest.InheritedChanges, &jobfspb.InheritedChange{
-			Path: []byte(name), ContentsAuthor: c.contentsAuthor, IsRemoved: c.isRemoved(), BaseFingerprints: c.baseFingerprints, Whiteout: c.whiteout,
+			Path: []byte(name), ContentsAuthor: c.contentsAuthor, IsRemoved: c.isRemoved(), BaseFingerprints: c.baseFingerprints, Whiteout: c.whiteout, Tails: c.tails,
 			ModeAuthor: c.modeAuthor, Mode: c.mode, GroupId: c.groupID, TimeAuthor: c.timeAuthor, ModificationTime: c.modificationTime,
 		})
 	}

@@ -35,6 +35,8 @@ type layer struct {
 type fileSource struct {
 	layerIndex int
 	extent     sparse.Extent
+	// suffix follows extent, whose length is then a multiple of the page size.
+	suffix []byte
 	// sharedExtents is set for a shared input of the new job, which is not copied.
 	sharedExtents extentmap.Map
 	// linkedInputs are the unchanged inputs among the paths of a file with several.

@@ -54,7 +54,7 @@ func OverlayInput(ctx context.Context, input sparse.Reader, overlays []Overlay, 
 	if err != nil {
 		return err
 	}
-	history := newChainHistory()
+	history, versions := newChainHistory(), appendedVersions{}
 	for index, overlay := range overlays {
 		err := overlay.ReadImage(func(image sparse.Reader) error {
 			source, err := readLayer(ctx, image, index)
@@ -62,7 +62,7 @@ func OverlayInput(ctx context.Context, input sparse.Reader, overlays []Overlay, 
 				return err
 			}
 			changes := buildOverlayHistory(source, upload, overlay, options)
-			if overlay.IsWritten {
+			if versions.addHistory(changes); overlay.IsWritten {
 				unlisted := maps.Clone(changes.paths)
 				maps.DeleteFunc(unlisted, func(name string, _ *pathChange) bool {
 					return transfer.FindOutputOnlyDirectory(options.OutputOnlyPaths, dirformat.GetTruePath("", name)) == ""
@@ -75,6 +75,9 @@ func OverlayInput(ctx context.Context, input sparse.Reader, overlays []Overlay, 
 		if err != nil {
 			return err
 		}
+	}
+	if err := versions.joinTails(ctx, history, overlays); err != nil {
+		return err
 	}
 	merged := newMergedInput(upload)
 	if err := merged.restoreLostInputs(history); err != nil {
@@ -193,7 +196,7 @@ func (m *mergedInput) applyHistory(history *chainHistory) {
 	}
 	for _, name := range slices.Backward(names) {
 		change, existing := history.paths[name], m.findPath(name)
-		if change.isRemoved() && existing != nil && len(existing.children) == 0 && change.isBasedOn(existing.entry) {
+		if change.isRemoved() && existing != nil && len(existing.children) == 0 && (change.isBasedOn(existing.entry) || jobfs.IsEarlierVersion(change.whiteout, existing.entry)) {
 			delete(m.findPath(path.Dir(name)).children, path.Base(name))
 		}
 	}
@@ -282,20 +285,21 @@ func newOverlayWriter(input *mergedInput, history *chainHistory, image sparse.Wr
 
 // copyFiles stores the files that come from the layer with layerIndex, whose image is source, and sets their digests.
 func (w *overlayWriter) copyFiles(ctx context.Context, source sparse.Reader, layerIndex int) error {
-	var entries []*jobfspb.Entry
+	var paths []*mergedPath
 	var files []jobfs.SavedFile
 	for _, merged := range w.files[layerIndex] {
 		if extents := merged.source.sharedExtents; len(extents) > 0 {
 			w.tree.AssignExtents(w.nodes[string(merged.entry.Path)], extents)
 		} else {
-			entries, files = append(entries, merged.entry), append(files, jobfs.SavedFile{Image: source, Extent: merged.source.extent})
+			paths, files = append(paths, merged), append(files, jobfs.SavedFile{Image: source, Extent: merged.source.extent})
 		}
 	}
 	prefetcher := jobfs.NewFilePrefetcher(ctx, files)
 	defer prefetcher.Close()
-	for _, entry := range entries {
+	for _, merged := range paths {
+		entry := merged.entry
 		digest, start := transfer.NewContentDigest(), dirformat.GetSlotExtent(w.nodes[string(entry.Path)].Slot).Offset
-		err := prefetcher.ReadNextFile(func(data []byte, offset uint64) error {
+		write := func(data []byte, offset uint64) error {
 			digest.AddData(data, offset)
 			if entry.OriginalOffset != 0 {
 				if err := w.image.WriteAt(ctx, sparse.PadToPage(data), entry.OriginalOffset+offset); err != nil {
@@ -303,7 +307,11 @@ func (w *overlayWriter) copyFiles(ctx context.Context, source sparse.Reader, lay
 				}
 			}
 			return w.image.WriteAt(ctx, sparse.PadToPage(data), start+offset)
-		})
+		}
+		err := prefetcher.ReadNextFile(write)
+		if suffix := merged.source.suffix; err == nil && len(suffix) > 0 {
+			err = write(suffix, merged.source.extent.Length)
+		}
 		if err != nil {
 			return fmt.Errorf("copy %q: %w", entry.Path, err)
 		}

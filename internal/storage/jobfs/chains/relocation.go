@@ -238,7 +238,15 @@ func (s succession) addOwnChanges(history *chainHistory, changes *transfer.Listi
 			input = nil
 		}
 		change := history.beginChange(string(relocated.Path), input)
+		inheritedTails := change.tails
 		change.pathContents = pathContents{contentsAuthor: author, isDirect: true, entry: relocated, source: l.findSource(name)}
+		if node, _ := l.findInode(name); node != nil {
+			// A successor may remove the file, and must not uncover what a publication or a fetch has written.
+			change.whiteout = jobfs.JoinWhiteouts(change.whiteout, node.ListEarlierVersions(path.Base(string(relocated.Path))))
+			if offset, hasOnlyAppends := node.GetAppendOffset(); hasOnlyAppends && offset <= entry.Size && len(node.Links) == 1 {
+				change.tails = append(slices.Clip(inheritedTails), &jobfspb.InheritedChange_Tail{Author: author, Length: entry.Size - offset})
+			}
+		}
 		if source := change.source; source != nil && len(source.linkedInputs) > 0 {
 			relocated.ContentDigest = source.linkedInputs[0].ContentDigest
 		}

@@ -88,14 +88,14 @@ func (m *Mount) lookUpName(request fusedev.Request, message []byte) {
 	fixedPath := m.client.fixedDirectories.findPath(request.NodeId, name)
 	// It takes nil for a missing name.
 	reply := func(attributes *jobfspb.Attributes) {
-		if m.tracksCloses {
-			m.checkedNames.recordLookup(request.NodeId, name, attributes.GetMode())
-		}
 		if attributes == nil {
-			request.ReplyStatus(unix.ENOENT)
-		} else {
-			m.replyLookup(request, attributes, fixedPath)
+			m.replyAbsence(request, name)
+			return
 		}
+		if m.tracksCloses && dirformat.IsDirectory(attributes.Mode) {
+			m.checkedNames.recordDirectory(request.NodeId, name, attributes.Inode)
+		}
+		m.replyLookup(request, attributes, fixedPath)
 	}
 	askServer := func() {
 		remote := m.newRequest(request)
@@ -193,8 +193,22 @@ func (m *Mount) setAttributes(request fusedev.Request, message []byte) {
 	}
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_SetAttributes{SetAttributes: change}
-	m.forwardRequest(request, remote, func(response *jobfspb.Response) {
-		fusedev.Reply(request, &fuse.AttrOut{Attr: m.convertAttributes(response.Inode.GetAttributes())})
+	askServer := func() {
+		m.forwardRequest(request, remote, func(response *jobfspb.Response) {
+			fusedev.Reply(request, &fuse.AttrOut{Attr: m.convertAttributes(response.Inode.GetAttributes())})
+		})
+	}
+	if change.Mode != nil || change.Size != nil || change.AccessTime != nil || change.ModificationTime != nil {
+		askServer()
+		return
+	}
+	// A chown to the present owner and group must not make the file the job's. As root, SQLite calls that for a journal that it only reads.
+	m.fetchAttributes(request, request.NodeId, func(attributes *jobfspb.Attributes) {
+		if current := m.convertAttributes(attributes); attributes.Mode&dirformat.ModeRestrictions == 0 && (change.GroupId == nil || *change.GroupId == current.Gid) {
+			fusedev.Reply(request, &fuse.AttrOut{Attr: current})
+		} else {
+			askServer()
+		}
 	})
 }
 
@@ -209,7 +223,7 @@ func (m *Mount) createNode(request fusedev.Request, message []byte) {
 		input, rest := fusedev.Decode[fuse.MkdirIn](message)
 		create.Mode = unix.S_IFDIR | input.Mode&^unix.S_IFMT
 		create.Name, _ = fusedev.CutName(rest)
-		create.FollowsCheck = m.checkedNames.recordMkdir(request.NodeId, create.Name, create.Mode)
+		create.FollowsCheck = m.checkedNames.recordMkdir(request.NodeId, create.Name)
 		create.IsCopy = m.tracksCloses && isCreationNoLock(request.Pid)
 	case fusedev.OpSymlink:
 		_, rest := fusedev.Decode[fuse.InHeader](message)

@@ -34,11 +34,21 @@ func (r *Reader) ListDirectoryWriters(ctx context.Context, directory string) ([]
 	}, nil)
 }
 
-// LacksMark reports whether the regular file at truePath could have a mark of a transfer with inputID for localPath, and has none.
-func (r *Reader) LacksMark(ctx context.Context, truePath, localPath, inputID string) bool {
+// MarkState says whether a file has a mark.
+type MarkState int
+
+// The values of MarkState. It is unknown on a file system without extended attributes.
+const (
+	MarkUnknown MarkState = iota
+	MarkAbsent
+	MarkPresent
+)
+
+// FindMark examines the regular file at truePath for the mark of a transfer with inputID for localPath. A change in place keeps that.
+func (r *Reader) FindMark(ctx context.Context, truePath, localPath, inputID string) MarkState {
 	file, err := r.Open(ctx, truePath)
 	if err != nil {
-		return false
+		return MarkUnknown
 	}
 	marks, err := runAsOwner(ctx, r.threads, func() (marks []string, err error) {
 		defer file.Close()
@@ -48,7 +58,13 @@ func (r *Reader) LacksMark(ctx context.Context, truePath, localPath, inputID str
 		})
 		return marks, err
 	}, nil)
-	return err == nil && !slices.ContainsFunc(marks, func(mark string) bool { return strings.HasPrefix(mark, inputID+" ") })
+	switch {
+	case err != nil:
+		return MarkUnknown
+	case slices.ContainsFunc(marks, func(mark string) bool { return strings.HasPrefix(mark, inputID+" ") }):
+		return MarkPresent
+	}
+	return MarkAbsent
 }
 
 // listMarks returns each mark whose name has prefix, without its first byte. It begins with an input ID, which a regular file's version follows.
@@ -72,4 +88,25 @@ func listMarks(descriptor int, prefix string) (marks []string, err error) {
 		marks = append(marks, string(buffer[min(1, length):length]))
 	}
 	return marks, nil
+}
+
+// ReadRecord returns the target of the user's symbolic link at linkPath, or else the extended attribute of the regular file at truePath, or "".
+func (r *Reader) ReadRecord(ctx context.Context, truePath, attribute, linkPath string) string {
+	text, _ := runAsOwner(ctx, r.threads, func() (string, error) {
+		if link, err := r.openPath(linkPath, unix.O_PATH); err == nil {
+			defer unix.Close(link)
+			if status, _ := r.describeFile(link); status != nil && status.IsOwned {
+				return string(status.SymlinkTarget), nil
+			}
+		}
+		descriptor, err := r.openPath(truePath, unix.O_RDONLY|unix.O_NONBLOCK)
+		if err != nil {
+			return "", err
+		}
+		defer unix.Close(descriptor)
+		buffer := make([]byte, unix.PathMax)
+		length, err := unix.Fgetxattr(descriptor, attribute, buffer)
+		return string(buffer[:max(length, 0)]), err
+	}, nil)
+	return text
 }

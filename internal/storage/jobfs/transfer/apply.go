@@ -40,6 +40,8 @@ type Summary struct {
 	IsPartial bool
 	// UnwrittenPaths is the result of dirformat.CoverPaths for the listed files that are not at their paths, and the removals that were refused or withheld.
 	UnwrittenPaths [][]byte
+	// HasKeptRecord means that the caller must call Lease.DiscardOriginals once the transfer can no longer be repeated.
+	HasKeptRecord bool
 }
 
 // ApplyChanges applies the stream of ExportChanges to the lease's directory.
@@ -108,11 +110,15 @@ type ApplyOptions struct {
 	SubmitTime time.Time
 	// IsFinal means that the job cannot continue, so no later transfer undoes this one.
 	IsFinal bool
+	// MayBeRepeated makes the final transfer keep its record, if a repetition needs that. See Summary.HasKeptRecord.
+	MayBeRepeated bool
 	// HasEnded means that the job is not running, so this is no publication.
 	HasEnded bool
 	// IsOwner means that this process has the job's user and group ID, so files may keep their set-ID bits.
 	IsOwner      bool
 	LaterChanges LaterChanges
+	// UnwrittenAncestor, if set, is the ID of a job that this one ran after, and whose output has yet to be written.
+	UnwrittenAncestor string
 	// PreviousOutput stands in for the record, which the final transfer deletes.
 	PreviousOutput PreviousOutput
 }
@@ -179,6 +185,8 @@ type applier struct {
 	finalTimes map[string]int64
 	// inputLinks has the marks of the local paths that became hard links of inputs.
 	inputLinks map[string]origin
+	// heldInputs is the result of holdRenamedInputs: a temporary hard link for each local path.
+	heldInputs map[string]string
 	// isLinkTarget has the superseded job paths whose contents another entry needs, and temporaryPaths those contents.
 	isLinkTarget   map[string]bool
 	temporaryPaths []string
@@ -190,7 +198,7 @@ type applier struct {
 	inputMove   inputMove
 	// unlinkedFiles has the stagedEntry.unlinkedFile of all entries.
 	unlinkedFiles []*os.File
-	// statusesBeforeAppend has the files with several hard links to which this transfer has appended.
+	// statusesBeforeAppend has the files with several hard links to which this transfer has appended, or whose time it has set.
 	statusesBeforeAppend map[fileIdentity]fs.FileInfo
 	// isOmittedPath has the local paths whose removal or update is left to a later transfer, and isRefusedRemoval those with a warning.
 	isOmittedPath, isRefusedRemoval map[string]bool
@@ -268,9 +276,13 @@ func (a *applier) applyStream() error {
 	a.mergeLaterChanges()
 	a.forgetUndoneChanges(newMoves)
 	a.forgetEndedTails()
+	a.recoverRotatedTails()
 	a.dropOmittedChanges()
 	a.dropProtectedRemovals()
 	a.findSkippedEntries()
+	if err := a.checkInheritedInputs(); err != nil {
+		return err
+	}
 	a.findClaims()
 	if err := a.recordIntent(); err != nil {
 		return err
@@ -280,6 +292,7 @@ func (a *applier) applyStream() error {
 	// leaves its old name.
 	a.removeTemporaryFiles(".")
 	conflicts, otherRemovals := a.planRemovals()
+	a.holdRenamedInputs(slices.Concat(conflicts, otherRemovals))
 	if err := a.applyRemovals(conflicts); err != nil {
 		return err
 	}
@@ -409,7 +422,7 @@ func (a *applier) writeSelectedEntry(entry *jobfspb.Entry) error {
 		err = a.root.createPipe(temporaryPath, a.getPermissions(entry.Mode))
 	case !HasContents(entry):
 		err = a.root.Link(cmp.Or(a.stagedPaths[linkTarget], linkTarget), temporaryPath)
-	case a.linkInput(entry.LinkedInput, temporaryPath):
+	case a.linkInput(entry, temporaryPath):
 		isInputLink, err = true, a.discardContents(entry)
 	default:
 		var file *os.File
@@ -430,16 +443,6 @@ func (a *applier) writeSelectedEntry(entry *jobfspb.Entry) error {
 		_ = a.root.setModificationTime(temporaryPath, entry.ModificationTime) // Not every file system has times for links.
 	}
 	return a.addStagedEntry(stagedEntry{entry: entry, temporaryPath: temporaryPath, localPath: localPath, isInputLink: isInputLink, isAppend: isAppend, isWholeFile: isAppend})
-}
-
-// linkInput reports whether it has made temporaryPath a hard link of input, which may be nil.
-func (a *applier) linkInput(input *jobfspb.Entry, temporaryPath string) bool {
-	name := string(input.GetPath())
-	if !isValidLocalPath(input.GetPath()) || a.isWritten[name] || a.root.isBelowLink(name) {
-		return false
-	}
-	info := a.statWithoutLinks(name)
-	return info != nil && info.Mode().IsRegular() && a.isUnchangedInput(input, name, info) && a.root.createHardLink(name, temporaryPath) == nil
 }
 
 func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) (err error) {
@@ -473,6 +476,7 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 		}
 		a.setGroup(localPath, entry)
 		a.markPath(localPath, localPath, kind)
+		_ = a.root.setModificationTime(localPath, entry.ModificationTime) // Without a mark, the job knows its empty directory by that.
 		if err := a.root.Chmod(localPath, a.getDirectoryMode(entry, existing)|ownerPermissions); err != nil {
 			return err
 		}

@@ -55,14 +55,25 @@ func (t appendTarget) formatRecord(r appendRecord) string {
 // getDoneLength returns the length of the part of the tail that a complete record covers.
 func (r appendRecord) getDoneLength() int64 { return r.runStart + r.runLength }
 
-func (t appendTarget) getAttributeName() string {
-	return fmt.Sprintf("%s%016x", appendAttributePrefix, xxh3.HashString(t.changes.InputID))
+// IsAppendInProgress reports whether text is the record of an unfinished append to a file with size, to which nobody else has appended since the job's first.
+func IsAppendInProgress(text string, size uint64) bool {
+	record, isValid := parseAppendRecord(text)
+	return isValid && !record.isComplete && record.runStart == 0 && size <= uint64(record.runOffset+record.runLength)
 }
 
-// getLinkPath returns the symbolic link that holds the record if an extended attribute cannot.
-func (t appendTarget) getLinkPath() string {
-	return path.Join(path.Dir(t.localPath), fmt.Sprintf("%sappend-%016x", dirformat.RecordPrefix, xxh3.HashString(t.changes.InputID+"/"+path.Base(t.localPath))))
+// GetAppendAttribute returns the extended attribute with the record of the job with inputID.
+func GetAppendAttribute(inputID string) string {
+	return fmt.Sprintf("%s%016x", appendAttributePrefix, xxh3.HashString(inputID))
 }
+
+// GetAppendLinkPath returns the symbolic link that holds the record for filePath if an extended attribute cannot.
+func GetAppendLinkPath(inputID, filePath string) string {
+	return path.Join(path.Dir(filePath), fmt.Sprintf("%sappend-%016x", dirformat.RecordPrefix, xxh3.HashString(inputID+"/"+path.Base(filePath))))
+}
+
+func (t appendTarget) getAttributeName() string { return GetAppendAttribute(t.changes.InputID) }
+
+func (t appendTarget) getLinkPath() string { return GetAppendLinkPath(t.changes.InputID, t.localPath) }
 
 // readLinkRecord returns fs.ErrNotExist for another user's link too.
 func (t appendTarget) readLinkRecord() (string, error) {

@@ -2,10 +2,14 @@ package transfer
 
 import (
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
@@ -41,6 +45,50 @@ func (a *applier) forgetEndedTails() {
 			a.record.tails[name] = tails[name]
 		}
 	}
+}
+
+// recoverRotatedTails adds to the record what an interrupted transfer has appended to files that someone has since renamed within their directories.
+func (a *applier) recoverRotatedTails() {
+	recordsByDirectory := map[string]map[uint64][]appendRecord{}
+	for _, entry := range a.changes.Entries {
+		if !a.lease.hasRevoked || entry.AppendOffset == nil {
+			continue
+		}
+		target := appendTarget{applier: a, localPath: string(entry.Path)}
+		directory := path.Dir(target.localPath)
+		if recordsByDirectory[directory] == nil {
+			recordsByDirectory[directory] = target.indexSiblingRecords()
+		}
+		records := slices.Clone(recordsByDirectory[directory][xxh3.HashString(getJobPath(target.localPath))])
+		// A link stays behind, even if the file has left the directory.
+		if text, err := target.readLinkRecord(); err == nil {
+			if record, isValid := parseAppendRecord(text); isValid {
+				records = append(records, record)
+			}
+		}
+		for _, record := range records {
+			length := uint64(record.getDoneLength())
+			if record.isComplete && record.tailStart == entry.TailStart && length <= entry.Size-entry.GetAppendOffset() && (!a.hasDeliveredTail(entry) || length > a.record.tails[target.localPath].Length) {
+				a.record.tails[target.localPath] = &jobfspb.OutputRecord_Tail{LocalPath: entry.Path, Start: entry.TailStart, Length: length, Hash: record.endHash}
+			}
+		}
+	}
+}
+
+// indexSiblingRecords returns the job's records on the files in the directory of t, by pathHash.
+func (t appendTarget) indexSiblingRecords() map[uint64][]appendRecord {
+	records, directory := map[uint64][]appendRecord{}, path.Dir(t.localPath)
+	for _, name := range t.root.listNames(directory) {
+		t.lease.onProgress()
+		if info, err := t.root.Lstat(path.Join(directory, name)); err != nil || !info.Mode().IsRegular() || dirformat.IsTransferName(name) {
+			continue
+		}
+		value, _ := t.root.getAttribute(path.Join(directory, name), t.getAttributeName(), maxAppendRecordBytes) // Most files have none.
+		if record, isValid := parseAppendRecord(string(value)); isValid {
+			records[record.pathHash] = append(records[record.pathHash], record)
+		}
+	}
+	return records
 }
 
 // markInterruptedAppends marks the files to which nobody but an interrupted transfer has appended.

@@ -65,6 +65,8 @@ func (t appendTarget) reconcileRecord(record appendRecord, tail *io.SectionReade
 	case !isUndone:
 		keptRun.runLength = t.countInterruptedBytes(record, keptRun.runLength, presentLength)
 	case !record.isComplete && presentLength <= keptRun.runLength:
+	case !t.mayTruncate(record):
+		t.addRollbackConflict()
 	case !record.isComplete && presentLength == record.syncedLength,
 		presentLength == record.runLength && (record.isComplete || t.hasWholeRun(record, io.NewSectionReader(tail, 0, record.runStart))):
 		if err := t.lease.checkValidity(); err != nil {
@@ -119,6 +121,7 @@ func (a *applier) recordDeliveredLength(entry *jobfspb.Entry, tail *io.SectionRe
 // A job begins a new tail when it appends to a file again after it has read what others appended.
 func (t appendTarget) alignTail(entry *jobfspb.Entry, tail *io.SectionReader, inode uint64) (record appendRecord, part *io.SectionReader, isNew bool) {
 	record, hasRecord := t.loadRecord(inode)
+	hasRecord = hasRecord && !t.isRecordOfOtherPath(record, entry, tail)
 	switch skippedLength := int64(record.tailStart - entry.TailStart); {
 	case !hasRecord && t.options.PreviousOutput == PreviousOutputComplete:
 		return appendRecord{tailStart: entry.TailStart, runStart: tail.Size()}, tail, true
@@ -134,6 +137,22 @@ func (t appendTarget) alignTail(entry *jobfspb.Entry, tail *io.SectionReader, in
 	}
 	t.addRollbackConflict()
 	return appendRecord{tailStart: entry.TailStart}, tail, true
+}
+
+// isRecordOfOtherPath serves the records of 2566f39d, which have no path and follow a renamed file. What the job found in the file is no part of its tail.
+func (t appendTarget) isRecordOfOtherPath(record appendRecord, entry *jobfspb.Entry, tail *io.SectionReader) bool {
+	if record.pathHash != 0 || record.tailStart < entry.TailStart || record.runLength == 0 || uint64(record.runOffset+record.runLength) > entry.GetAppendOffset() {
+		return false
+	}
+	info, err := t.file.Stat()
+	isInput := err == nil && entry.ReplacedInput != nil && t.resemblesInput(entry.ReplacedInput, t.localPath, info)
+	return isInput || hashPrefix(tail, record.getDoneLength()) != record.endHash
+}
+
+// mayTruncate reports whether the run of record is certain to have been appended at this path. A record without a path needs the job's mark as evidence.
+func (t appendTarget) mayTruncate(record appendRecord) bool {
+	info, err := t.file.Stat()
+	return record.pathHash != 0 || !record.isComplete || err == nil && t.readOrigin(t.localPath, info).isOutput()
 }
 
 func (t appendTarget) addRollbackConflict() {
@@ -167,10 +186,11 @@ func (t appendTarget) appendTail(entry *jobfspb.Entry, tail *io.SectionReader, i
 		}
 		t.markPath(t.localPath, t.localPath, kind)
 	}
-	return nil
+	// Until the file has the job's time, only the incomplete record tells the job that it is its own.
+	return t.saveRecord(record)
 }
 
-// writeMissingPart appends what record lacks of tail, and updates and saves record. After an error, record covers what is certain to be written.
+// writeMissingPart appends what record lacks of tail, and updates record. After an error, it has saved a record of what is certain to be written.
 func (t appendTarget) writeMissingPart(record *appendRecord, tail *io.SectionReader) error {
 	hasher, buffer := xxh3.New(), make([]byte, min(maxAppendBytes, tail.Size()-record.getDoneLength()))
 	if _, err := io.Copy(hasher, io.NewSectionReader(tail, 0, record.getDoneLength())); err != nil {
@@ -209,7 +229,7 @@ func (t appendTarget) writeMissingPart(record *appendRecord, tail *io.SectionRea
 		}
 		*record = record.extendRun(end-int64(length), int64(length), hasher.Sum64())
 	}
-	return t.saveRecord(*record)
+	return nil
 }
 
 // announceWrite saves the incomplete record for length further bytes, after which the tail has endHash.

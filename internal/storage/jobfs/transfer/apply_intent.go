@@ -96,16 +96,25 @@ func (a *applier) listEarlierLinks() []*jobfspb.Entry {
 // completeRecord follows a transfer, which isComplete if it had no error. Displaced inputs stay in the record
 // until the final output, because a repeated transfer displaces nothing again.
 func (a *applier) completeRecord(isComplete bool) {
-	if a.options.IsFinal && isComplete {
-		a.removeOriginals()
-		_ = a.lease.deleteRecord(a.record)
+	if !isComplete {
+		_ = a.lease.saveRecord(a.record) // The record of recordIntent stays otherwise.
 		return
 	}
-	if isComplete {
-		clear(a.record.appends)
-		for _, key := range a.attributeKeys {
-			a.record.appliedChanges[key] = true
-		}
+	keepsRecord := a.keepsRecord()
+	clear(a.record.appends)
+	for _, key := range a.attributeKeys {
+		a.record.appliedChanges[key] = true
 	}
-	_ = a.lease.saveRecord(a.record) // The record of recordIntent stays otherwise.
+	isSaved := keepsRecord && a.lease.saveRecord(a.record) == nil
+	if a.summary.HasKeptRecord = a.options.IsFinal && isSaved; a.options.IsFinal && !isSaved {
+		a.removeOriginals()
+		_ = a.lease.deleteRecord(a.record)
+	}
+}
+
+// keepsRecord reports whether the record outlasts a complete transfer. Without it, a repetition of the final one would miss its
+// conflicts, and apply again what others have since consumed or reversed. Nobody would find the record of a directory that moves.
+func (a *applier) keepsRecord() bool {
+	return !a.options.IsFinal ||
+		a.options.MayBeRepeated && a.inputMove.source == "" && len(a.record.conflicts)+len(a.record.appliedChanges)+len(a.record.tails)+len(a.installedKeys) > 0
 }

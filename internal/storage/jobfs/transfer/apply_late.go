@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -47,7 +48,7 @@ func (l *LaterChanges) AddSuccessor(ctx context.Context, r io.Reader, successorD
 	}
 	for _, entry := range changes.Entries {
 		for _, name := range listLocalPaths(entry) {
-			if l.isWritten[name] = true; entry.ReplacedInput.GetIsInherited() {
+			if l.isWritten[name] = true; entry.ReplacedInput.GetIsInherited() && entry.AppendOffset == nil {
 				l.isRemoved[name] = false
 			}
 		}
@@ -69,6 +70,9 @@ func (l *LaterChanges) isSuperseded(name string) bool {
 	}
 	return false
 }
+
+// hasRemoved reports whether a successor has removed name, which no later one has written.
+func (l *LaterChanges) hasRemoved(name string) bool { return l.isRemoved[name] && !l.isWritten[name] }
 
 // mergeLaterChanges adjusts the listing, so that it leaves what the job and then its successors would have left.
 func (a *applier) mergeLaterChanges() {
@@ -106,4 +110,30 @@ func (a *applier) skipEntry(entry *jobfspb.Entry) error {
 	defer a.startSync(file)
 	a.localPaths[string(entry.Path)], a.temporaryPaths = temporaryPath, append(a.temporaryPaths, temporaryPath)
 	return a.writeFile(entry, file, temporaryPath, nil)
+}
+
+// checkInheritedInputs precedes all changes. In a live base, the job's change of an inherited file must follow the output that has that file,
+// unless the path is free. It would otherwise conflict with the version that the ancestor has replaced, or precede the ancestor's lines.
+func (a *applier) checkInheritedInputs() error {
+	if a.options.UnwrittenAncestor == "" {
+		return nil
+	}
+	changes := slices.Clone(a.changes.Entries)
+	for _, input := range a.changes.Removals {
+		if !a.record.appliedChanges[computeRemovalKey(input)] {
+			changes = append(changes, &jobfspb.Entry{Path: input.Path, ReplacedInput: input})
+		}
+	}
+	for _, entry := range changes {
+		name := string(entry.Path)
+		if !entry.ReplacedInput.GetIsInherited() || entry.IsOmitted || a.isSkipped[name] || !a.isInLiveBase(name) {
+			continue
+		}
+		existing := a.statWithoutLinks(name)
+		if existing == nil && entry.AppendOffset == nil || existing != nil && (existing.IsDir() || a.isOwnVersion(entry, name, existing)) {
+			continue
+		}
+		return fmt.Errorf("the job has changed the inherited file %q, so the output of job %s must precede it; `gang wait %[2]s` writes that", name, a.options.UnwrittenAncestor)
+	}
+	return nil
 }

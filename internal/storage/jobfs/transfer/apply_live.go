@@ -109,7 +109,7 @@ func (a *applier) needsOriginal(input *jobfspb.Entry) bool {
 	if info == nil {
 		return false
 	}
-	if a.resemblesInput(input, name, info) && !a.readOrigin(name, info).isOutput() {
+	if a.resemblesInput(input, name, info) && (!a.readOrigin(name, info).isOutput() || a.findSupersededVersion(name, info) != nil) {
 		return true
 	}
 	// A file to which an earlier transfer has appended still begins with the input.
@@ -154,7 +154,7 @@ func (a *applier) removeOriginals() {
 	}
 }
 
-// DiscardOriginals deletes what the job's transfers to the lease's directory have kept for a resume, which can no longer happen.
+// DiscardOriginals deletes what the job's transfers to the lease's directory have kept for a resume or a repetition, which can no longer happen.
 func (l *Lease) DiscardOriginals() (err error) {
 	a := &applier{lease: l, root: l.root}
 	if a.record, err = l.loadRecord(); err != nil {

@@ -58,7 +58,7 @@ func (a *applier) forgetUndoneChanges(newMoves []*jobfspb.DirectoryMove) {
 	a.record.appliedChanges = map[uint64]bool{}
 	keepKey := func(key changeDescription, localPath string) {
 		isApplied := slices.ContainsFunc(dirformat.ListFormerPaths(newMoves, getJobPath(localPath)), func(jobPath string) bool { return applied[key.hashWithPath(getUndivertedPath(jobPath))] })
-		if isApplied || a.options.PreviousOutput == PreviousOutputComplete && a.isInLiveBase(localPath) {
+		if isApplied || a.acceptUntrustedKey(key.hashWithPath(localPath), localPath) || a.options.PreviousOutput == PreviousOutputComplete && a.isInLiveBase(localPath) {
 			a.record.appliedChanges[key.hashWithPath(localPath)] = true
 		}
 	}

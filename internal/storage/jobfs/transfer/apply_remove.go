@@ -37,11 +37,20 @@ func (a *applier) statWithoutLinks(localPath string) fs.FileInfo {
 	return info
 }
 
-// isSupersededVersion reports whether info is that of an entry of Listing.Superseded, which is no longer the job's output.
+// findSupersededVersion returns the newest entry of Listing.Superseded that info matches, or nil.
+func (a *applier) findSupersededVersion(localPath string, info fs.FileInfo) *jobfspb.Entry {
+	for _, version := range slices.Backward(a.supersededVersions[getJobPath(localPath)]) {
+		if info.IsDir() == dirformat.IsDirectory(version.GetMode()) && (info.IsDir() || hasModificationTime(info, version.GetModificationTime())) {
+			return version
+		}
+	}
+	return nil
+}
+
+// isSupersededVersion reports whether info is that of a version that is no longer the job's output.
 func (a *applier) isSupersededVersion(localPath string, info fs.FileInfo) bool {
-	return slices.ContainsFunc(a.supersededVersions[getJobPath(localPath)], func(version *jobfspb.Entry) bool {
-		return info.IsDir() == dirformat.IsDirectory(version.GetMode()) && (info.IsDir() || hasModificationTime(info, version.GetModificationTime()))
-	})
+	version := a.findSupersededVersion(localPath, info)
+	return version != nil && !version.IsOmitted
 }
 
 // planRemovals returns the removals that must precede the writes because a new entry needs the path,
@@ -49,6 +58,9 @@ func (a *applier) isSupersededVersion(localPath string, info fs.FileInfo) bool {
 func (a *applier) planRemovals() (conflicts, others []removal) {
 	modes := make(map[string]uint32, len(a.changes.Entries))
 	for _, entry := range a.changes.Entries {
+		if a.options.LaterChanges.hasRemoved(string(entry.Path)) {
+			continue // An earlier transfer may have written another version than the one that the successor has removed.
+		}
 		if modes[string(entry.Path)] = entry.Mode; a.isRestoredLink(entry) {
 			modes[string(entry.Path)] = unix.S_IFLNK
 		}
@@ -116,6 +128,8 @@ func (a *applier) selectRemovableOutput() func(obsolete removal) bool {
 		switch entry := removals[name]; {
 		case a.isOmittedPath[name]:
 			return false
+		case a.options.LaterChanges.hasRemoved(name):
+			return true
 		case entry != nil:
 			return entry.Mode == 0 || dirformat.IsDirectory(entry.Mode) != obsolete.isDirectory
 		case strings.Contains(name, divertedSuffix):

@@ -69,7 +69,7 @@ func (a *applier) saveInstallIntent() {
 // recordInstalledEntries replaces the intent by keys in the record. It returns false if the lease is revoked: the temporary
 // names are then left to the next transfer. applyErr is the result of applyStream.
 func (a *applier) recordInstalledEntries(applyErr error) (mayCleanUp bool) {
-	if len(a.installedKeys) > 0 && (applyErr != nil || !a.options.IsFinal) && a.syncChanges(nil) == nil {
+	if len(a.installedKeys) > 0 && (applyErr != nil || a.keepsRecord()) && a.syncChanges(nil) == nil {
 		for _, key := range a.installedKeys {
 			a.record.appliedChanges[key] = true
 		}
@@ -99,9 +99,13 @@ func (l *Lease) resolveInstallIntent(prefix string) {
 	keysByDirectory := map[string][]uint64{}
 	for _, item := range intent.Items {
 		l.onProgress()
-		// An exchange leaves the old version at the name.
+		// A paused holder could still install the name after its examination, so it is taken away first.
 		hostPath := l.root.getHostPath(string(item.TemporaryPath))
-		info, err := os.Lstat(hostPath)
+		if ignoreAbsence(os.Rename(hostPath, hostPath+revokedSuffix)) != nil {
+			continue
+		}
+		// An exchange leaves the old version at the name.
+		info, err := os.Lstat(hostPath + revokedSuffix)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && getStatus(info).Ino != item.Inode {
 			keysByDirectory[path.Dir(hostPath)] = append(keysByDirectory[path.Dir(hostPath)], item.Keys...)
 		}

@@ -50,6 +50,8 @@ type Lease struct {
 	// longCallCount counts the calls in progress whose duration depends on the amount of data.
 	longCallCount atomic.Int32
 	stopRenewal   func()
+	// hasRevoked means that the previous transfer was killed or paused, and so may not have saved its record.
+	hasRevoked bool
 }
 
 // getBootKey identifies the running kernel, within which a file lock shows whether its holder is alive.
@@ -84,7 +86,7 @@ func AcquireLease(ctx context.Context, directory, jobKey string, onProgress func
 				err = l.waitForHolder(ctx, name)
 			}
 			if err == nil && isWritable {
-				err = l.revokeLease(name)
+				l.hasRevoked, err = true, l.revokeLease(name)
 			}
 		}
 		if err == nil && !isWritable {

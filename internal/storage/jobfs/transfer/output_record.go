@@ -42,6 +42,8 @@ type outputRecord struct {
 	backups           map[string]string
 	followedMoveCount int
 	conflicts         []*jobfspb.OutputRecord_Conflict
+	// untrustedChanges has the keys for appliedChanges from an attribute that other users can set. It is not saved.
+	untrustedChanges map[uint64]bool
 	// fileNames are the files that the record was read from or saved to.
 	fileNames []string
 	// saved is the encoding of what the directory has.
@@ -87,6 +89,10 @@ func (l *Lease) loadRecord() (*outputRecord, error) {
 	attribute, _ := l.root.getAttribute(".", recordAttributePrefix+l.jobKey, maxAttributeBytes)
 	saved, err := decodeRecord(attribute)
 	if !l.hasPrivateAttributes() {
+		r.untrustedChanges = map[uint64]bool{}
+		for _, key := range saved.AppliedRemovals {
+			r.untrustedChanges[key] = true
+		}
 		l.restrictSharedRecord(saved)
 	} else if err != nil {
 		return nil, fmt.Errorf("read the attribute %s, the record of the job's earlier output: %w", recordAttributePrefix+l.jobKey, err)

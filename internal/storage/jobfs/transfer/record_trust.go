@@ -81,7 +81,7 @@ func (l *Lease) restrictSharedRecord(saved *jobfspb.OutputRecord) {
 	saved.Marks, saved.Appends = slices.DeleteFunc(saved.Marks, isProtectedMark), slices.DeleteFunc(saved.Appends, isProtectedMark)
 	saved.Originals = slices.DeleteFunc(saved.Originals, func(localPath []byte) bool { return !l.isExposedPath(localPath) })
 	saved.Updates, saved.FollowedLinks, saved.PublishedLogs, saved.Tails = nil, nil, nil, nil
-	saved.Backups, saved.Conflicts = nil, nil
+	saved.Backups, saved.Conflicts, saved.AppliedRemovals = nil, nil, nil
 }
 
 // isExposedPath reports whether each directory from the output directory to localPath has the same writers as the former.
@@ -96,6 +96,19 @@ func (l *Lease) isExposedPath(localPath []byte) bool {
 			(info.Mode()^top.Mode())&(fs.ModeSticky|sharedWritePermissions) != 0 {
 			return false
 		}
+	}
+	return true
+}
+
+// acceptUntrustedKey reports whether the removal or change of attributes with key counts as applied, because an attribute that other users
+// can set says so. Those who cannot reverse it at localPath must not suppress it unnoticed. Its repetition could destroy a file that the user has put back.
+func (a *applier) acceptUntrustedKey(key uint64, localPath string) bool {
+	if !a.record.untrustedChanges[key] {
+		return false
+	}
+	warning := fmt.Sprintf("left %q as it is, because a record that other users can write says that an earlier transfer has removed or changed it", localPath)
+	if !a.lease.isExposedPath([]byte(localPath)) && a.statWithoutLinks(localPath) != nil && !slices.Contains(a.summary.Warnings, warning) {
+		a.appendWarning(warning)
 	}
 	return true
 }
