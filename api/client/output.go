@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -81,7 +82,7 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 		return err
 	}
 	options, isOwner := delivery.BuildApplyOptions(job, download.directory), job.GetOwner().GetName() == c.GetUserName()
-	if !isOwner {
+	if options.MayBeRepeated = job.IsOutputUnwritten(); !isOwner {
 		// The owner has chosen the roots and the links, and must not write there with the rights of whoever fetches.
 		options.Roots, options.IsInputLink = nil, func(uint64) bool { return false }
 	}
@@ -124,8 +125,14 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 		download.log.RecordWritten(job)
 	}
 	request := &gangpb.ConfirmOutputRequest{IsPartial: download.summary.IsPartial, IsInOutputDirectory: (isOwner || len(job.GetSpec().GetRoots()) == 0) && delivery.IsOutputDirectory(job, download.directory)}
+	if index := slices.IndexFunc(download.summary.Warnings, transfer.IsConflict); index >= 0 {
+		request.Conflict = strings.ToValidUTF8(download.summary.Warnings[index], "?")
+	}
 	if job.IsOutputUnwritten() && (!request.IsPartial || request.IsInOutputDirectory) || job.GetOutputDelivery().GetIsStalled() {
 		c.confirmOutput(ctx, job, request)
+	}
+	if download.summary.HasKeptRecord {
+		_ = lease.DiscardOriginals() // The output is complete without that.
 	}
 	return nil
 }

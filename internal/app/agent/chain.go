@@ -118,7 +118,7 @@ func (s *agentService) checkDeliveryIsCurrent(ctx context.Context, job *gangpb.J
 	if !job.State.IsFinal() {
 		return s.checkPublicationIsCurrent(job, current)
 	}
-	if current.OutputDelivery.GetHost() != s.config.Name || current.Checkpoint.GetId() != job.Checkpoint.GetId() {
+	if current.OutputDelivery.GetHost() != s.config.Name || current.OutputDelivery.GetApplied() != nil || current.Checkpoint.GetId() != job.Checkpoint.GetId() {
 		return status.Errorf(codes.Unavailable, "host %s no longer writes checkpoint %d of job %s", s.config.Name, job.Checkpoint.GetId(), job.Id)
 	}
 	return nil

@@ -190,3 +190,13 @@ func TestPartialOutputOfAClientEndsTheJobAsUnwritten(t *testing.T) {
 	h.expectJob(afterEnd, "starting", 1, "")
 	h.expectJob(afterSuccess, "canceled", 0, "not written")
 }
+
+func TestConflictThatAClientFindsFailsAfterOK(t *testing.T) {
+	h := newHarness(t, 3)
+	earlier := h.run(newAttachedSpec())
+	afterSuccess := h.submit(newConditionalSpec(earlier, gangpb.DependencyCondition_DEPENDENCY_CONDITION_SUCCEEDED, true))
+	checkpointID := h.commitOutput(earlier, success).GetCheckpoint().GetId()
+	h.check(h.core.ConfirmOutput(admin, &gangpb.ConfirmOutputRequest{Job: earlier.GetId(), CheckpointId: checkpointID, IsInOutputDirectory: true, Conflict: "conflict: stations"}))
+	h.flush()
+	h.expectJob(afterSuccess, "canceled", 0, "conflict: stations")
+}

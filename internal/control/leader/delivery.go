@@ -53,7 +53,9 @@ func (d *deliverer) deliverOutputs() {
 	d.runCleanups()
 	var pending []*job
 	for _, j := range d.jobs {
-		if j.IsDeliveryPending() {
+		if j.GetOutputDelivery().GetApplied() != nil {
+			d.discardRecord(j)
+		} else if j.IsDeliveryPending() {
 			pending = append(pending, j)
 		}
 	}
@@ -160,13 +162,50 @@ func (d *deliverer) completeDelivery(j *job, target *host, result CallResult) {
 		return
 	}
 	written := result.Delivery
-	j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN, Warnings: mergeWarnings(j.GetPublication().GetWarnings(), written.GetWarnings())}
+	j.OutputDelivery = &gangpb.OutputDelivery{
+		State: gangpb.DeliveryState_DELIVERY_STATE_PENDING, Warnings: mergeWarnings(j.GetPublication().GetWarnings(), written.GetWarnings()),
+		Applied: &gangpb.AppliedOutput{
+			Host: target.name, FileCount: written.GetFileCount(), SizeBytes: written.GetSizeBytes(), WarningCount: uint64(len(written.GetWarnings())), IsPartial: written.GetIsPartial(),
+		},
+	}
+	if !written.GetHasKeptRecord() {
+		d.finishDelivery(j)
+		return
+	}
+	j.task.failedHosts = nil
+	d.core.saveJob(j)
+}
+
+// discardRecord has a host delete the record of an applied output. That follows the saving of the result, which a repetition could no longer find.
+func (d *deliverer) discardRecord(j *job) {
+	if !d.tasks.isTaskIdle(&j.task) || !d.hasReached(j.task.retryAt) {
+		return
+	}
+	// Other hosts may lack the directory.
+	j.task.queue = "cleanup of " + j.GetOwner().GetName()
+	target := d.tasks.selectTaskHost(&j.task, &gangpb.SavedImage{Holders: []*gangpb.Holder{{Host: j.GetOutputDelivery().GetApplied().GetHost()}}})
+	if target == nil {
+		d.finishDelivery(j)
+	} else if d.tasks.hasTaskCapacity(target, &j.task) {
+		d.tasks.startTask(&j.task, target, buildCleanupRequest(j), func(result CallResult) {
+			j.task.failedHosts = append(j.task.failedHosts, target.name)
+			if status.Code(result.Err) != codes.Unavailable || len(j.task.failedHosts) == maxDeliveryHostCount {
+				d.finishDelivery(j)
+			}
+		})
+	}
+}
+
+// finishDelivery ends the delivery of an applied output.
+func (d *deliverer) finishDelivery(j *job) {
+	written := j.GetOutputDelivery().GetApplied()
+	j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN, Warnings: j.GetOutputDelivery().GetWarnings()}
 	j.HasUnfetchedOutput, j.waitingSince = j.GetHasUnfetchedOutput() && written.GetIsPartial(), d.uptime
 	d.core.saveJob(j, &gangpb.Event{
-		Type: gangpb.EventOutputWritten, Host: target.name,
-		Message: fmt.Sprintf("host %s wrote %s of output of %s to %s", target.name, humanize.IBytes(written.GetSizeBytes()), j.formatReference(), j.GetSpec().GetOutputDirectory()),
+		Type: gangpb.EventOutputWritten, Host: written.GetHost(),
+		Message: fmt.Sprintf("host %s wrote %s of output of %s to %s", written.GetHost(), humanize.IBytes(written.GetSizeBytes()), j.formatReference(), j.GetSpec().GetOutputDirectory()),
 		Numbers: map[string]float64{
-			"file_count": float64(written.GetFileCount()), "size_bytes": float64(written.GetSizeBytes()), "warning_count": float64(len(written.GetWarnings())),
+			"file_count": float64(written.GetFileCount()), "size_bytes": float64(written.GetSizeBytes()), "warning_count": float64(written.GetWarningCount()),
 		},
 	})
 }

@@ -93,3 +93,21 @@ func TestJobFailsOnceThreeHostsHaveDiedWithItsOverlay(t *testing.T) {
 	}
 	h.expectJob(second, "failed", 0, "failed while they added")
 }
+
+func TestAppliedOutputIsNotWrittenAgainAndKeepsItsConflict(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.commitOutput(h.run(newDeliveredSpec()), success)
+	call, _ := getOnlyCall[*gangpb.DeliverOutputRequest](h)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{HasKeptRecord: true, Warnings: []string{"conflict: a"}}})
+	h.failOver()
+	h.advance(time.Second)
+	cleanup, request := getOnlyCall[*gangpb.DeliverOutputRequest](h)
+	if !request.GetDiscardsOriginals() || cleanup.Address != call.Address || !h.getJob(job.GetId()).IsDeliveryPending() {
+		t.Fatalf("%s gets %v, expected that %s deletes the record of a pending delivery", cleanup.Address, request, call.Address)
+	}
+	h.answer(cleanup, leader.CallResult{Err: status.Error(codes.Unknown, "no such directory")})
+	if view := h.getJob(job.GetId()); !view.IsDelivered() || view.GetHasUnfetchedOutput() || len(view.GetOutputDelivery().GetWarnings()) != 1 {
+		t.Errorf("the delivery is %v, expected a written one with the conflict", view.GetOutputDelivery())
+	}
+	h.expectEventCount(gangpb.EventOutputWritten, 1)
+}

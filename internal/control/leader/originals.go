@@ -20,17 +20,18 @@ func (j *job) hasLiveBase() bool {
 
 // requestCleanup precedes the removal of j.
 func (d *deliverer) requestCleanup(j *job) {
-	spec := j.GetSpec()
-	if !j.hasLiveBase() || j.GetState() == stateSucceeded || j.GetCheckpoint().GetId() == 0 {
-		return
+	if j.hasLiveBase() && j.GetState() != stateSucceeded && j.GetCheckpoint().GetId() > 0 || j.GetOutputDelivery().GetApplied() != nil {
+		d.cleanups = append(d.cleanups, &originalsCleanup{request: buildCleanupRequest(j), task: hostTask{queue: "cleanup of " + j.GetOwner().GetName()}})
 	}
+}
+
+func buildCleanupRequest(j *job) *gangpb.DeliverOutputRequest {
+	spec := j.GetSpec()
 	view := &gangpb.Job{
 		Id: j.GetId(), Owner: j.GetOwner(), SubmitTime: j.GetSubmitTime(),
 		Spec: &gangpb.JobSpec{WorkingDirectory: spec.GetWorkingDirectory(), OutputDirectory: spec.GetOutputDirectory()},
 	}
-	d.cleanups = append(d.cleanups, &originalsCleanup{
-		request: &gangpb.DeliverOutputRequest{Job: view, DiscardsOriginals: true}, task: hostTask{queue: "cleanup of " + j.GetOwner().GetName()},
-	})
+	return &gangpb.DeliverOutputRequest{Job: view, DiscardsOriginals: true}
 }
 
 func (d *deliverer) runCleanups() {

@@ -37,6 +37,10 @@ func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputR
 	if err != nil || j.GetCheckpoint().GetId() != request.GetCheckpointId() {
 		return err
 	}
+	if conflict := request.GetConflict(); conflict != "" && request.GetIsInOutputDirectory() {
+		j.ClientConflict = truncateText(conflict, maxReasonLength)
+		c.saveJob(j)
+	}
 	if request.GetIsInOutputDirectory() && j.GetOutputDelivery().GetIsStalled() {
 		c.tasks.resetTask(&j.task)
 		j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN}

@@ -74,11 +74,14 @@ func (j *job) getWaitCause() gangpb.WaitCause {
 	return cmp.Or(j.deferral, gangpb.WaitCause_WAIT_CAUSE_RESOURCES)
 }
 
-// explainUnwrittenOutput returns why the files of an ended job are missing or in conflict although hosts were to write them, or "".
+// explainUnwrittenOutput returns why the files of an ended job are in conflict, or missing although hosts were to write them, or "".
 func (j *job) explainUnwrittenOutput() string {
 	delivery := j.GetOutputDelivery()
 	if index := slices.IndexFunc(delivery.GetWarnings(), dirformat.IsConflict); index >= 0 {
 		return "its output has a " + delivery.GetWarnings()[index]
+	}
+	if conflict := j.GetClientConflict(); conflict != "" {
+		return "its output has a " + conflict
 	}
 	if delivery == nil || j.IsDeliveryPending() || !j.GetHasUnfetchedOutput() && !j.GetIsFetchedElsewhere() {
 		return ""

@@ -177,7 +177,7 @@ func (c *Core) requeueJob(j *job) {
 	j.waitingSince, j.RequeueTime = c.uptime, timestamppb.New(c.now)
 	j.Reason, j.ExitCode, j.EndTime, j.StopRequest = "", 0, nil, nil
 	j.HasUnfetchedOutput, j.Cause, j.OutputDelivery, j.PreemptedBy = false, nil, nil, ""
-	j.HasOnlyLogs, j.IsFetchedElsewhere = false, false
+	j.HasOnlyLogs, j.IsFetchedElsewhere, j.ClientConflict = false, false, ""
 	c.tasks.resetTask(&j.task)
 	j.record.FailureCount, j.record.SuspectHosts = 0, nil
 }

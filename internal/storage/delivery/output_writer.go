@@ -45,7 +45,9 @@ func runOutputWriter([]string) error {
 	} else if err != nil {
 		return err
 	}
-	response := &gangpb.DeliverOutputResponse{FileCount: uint64(summary.WrittenFileCount), SizeBytes: summary.WrittenBytes, IsPartial: summary.IsPartial, UnwrittenPaths: summary.UnwrittenPaths}
+	response := &gangpb.DeliverOutputResponse{
+		FileCount: uint64(summary.WrittenFileCount), SizeBytes: summary.WrittenBytes, IsPartial: summary.IsPartial, UnwrittenPaths: summary.UnwrittenPaths, HasKeptRecord: summary.HasKeptRecord,
+	}
 	for _, warning := range summary.Warnings {
 		response.Warnings = append(response.Warnings, strings.ToValidUTF8(warning, "?"))
 	}
@@ -102,7 +104,10 @@ func applyOutput(request *gangpb.DeliverOutputRequest, stdin *bufio.Reader, onPr
 		return summary, err
 	}
 	options := BuildApplyOptions(job, directory)
-	options.MayLackGroups = true
+	options.MayLackGroups, options.MayBeRepeated = true, true
+	if ancestors := request.GetUnwrittenAncestors(); len(ancestors) > 0 {
+		options.UnwrittenAncestor = ancestors[len(ancestors)-1].GetId()
+	}
 	options.CheckDirectory = func(other string) error {
 		liveRoot := transfer.Root{Path: other, HasLiveBase: true}
 		isShared := slices.Contains(options.Roots, liveRoot) && !needsToken(job.GetSpec(), liveRoot)
