@@ -31,7 +31,10 @@ A placeholder becomes the job's own directory at its first change, because the l
 | Succeed silently, as before | Rejected: `test -d claim && continue; mkdir claim` would have several winners |
 | Succeed, and report a conflict unless the job puts something in the directory | Chosen. A directory for results gets files, and those have their own conflicts |
 
-The mount tells the two apart by counting lookups, since `mkdir` itself makes one. A name that has been a directory never counts as tested: the kernel looks it up twice when it vanishes.
+The mount tells the two apart by [the path of the call that has missed the name](bug-marker-test-disables-mkdir-claim.md). A name that has been a directory never counts as tested.
+
+`reports/tested-makedirs-fails-array` stays an expected failure, because no answer suits all three programs that make its calls. If the winner's directory is a marker, the test must miss it until the earlier files are published.
+After a miss, `makedirs` without `exist_ok` needs success, and a claim of work needs `EEXIST`. Only a test that waits for the publication would serve all. No cut can interrupt a lookup, so two such jobs would wait for each other.
 
 ## Locks
 
@@ -62,6 +65,11 @@ An independent test (model-labelled) found these within 20 minutes. Most have a 
 | A queue that was emptied under a lock was not published | A synced version counts even if it is empty |
 | `test -d out \|\| mkdir -p out` was a conflict if `out` stayed empty | The mount recognizes `mkdir -p`. Other programs still get that false conflict |
 
+## The third test
+
+It found nine bugs in 25 minutes. Three were regressions from 2566f39d: a replay [hid an old directory](bug-replay-keeps-files-of-removed-directory.md) and [kept a claim](bug-replayed-lock-directory-is-never-released.md), and [a second lock gave a false conflict](bug-second-lock-causes-false-conflict.md).
+In the others a claim was missing or insufficient, where 2566f39d has none and is wrong too. Removing the claims for locks would therefore fix at most one, and lose the updates that they protect, so they stay.
+
 ## Without a leader
 
 Ranks must run on without the managers. So after 10 s a call proceeds, and further ones do not wait until the leader answers. The conflicts of [locked updates](locked-updates.md) and of renames then apply.
@@ -86,9 +94,10 @@ These figures are from the first version, in which an append under a lock waited
 ## What remains
 
 - Other users' jobs, jobs that do not publish the path, and programs outside the cluster take no part. A second `mkdir` by one of them is not detected.
-- A directory that follows a test and gets a file, such as a lock directory with a PID file, is detected only if the files conflict.
+- A directory that follows a test for itself and gets a file is detected only if two jobs create the same name in it.
 - A `mkdir` without a leader is not detected if the winner's claim has ended before the leader answers. Nor is one beyond a job's 64 saved claims after a change of leader.
-- A placeholder vanishes if the winner has removed its directory: [the options](bug-removed-directory-keeps-its-claim.md).
+- A placeholder vanishes if the winner has changed something else and removed its directory: [the options](bug-removed-directory-keeps-its-claim.md).
 - A job that keeps taking a lock directory keeps the others waiting until it pauses for a publication.
-- Linux keeps a lock on a directory from FUSE, so it has no claim. Nor is a file refreshed that was opened before the lock of another file. Both end as conflicts.
+- Linux keeps a lock on a directory from FUSE, so it has no claim. Nor is a replaced file refreshed that was opened before the lock of another file. Both end as conflicts.
+  The agent could take such a lock from seccomp, but Linux ends it with the last descriptor, restores it and interrupts its wait without any request. To fail each job that takes one would break those that run alone.
 - None of this has run on NFS.

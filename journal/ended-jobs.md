@@ -16,6 +16,4 @@ and `squeue` each had their own test of "has ended". They disagreed about pendin
 | The same, and a client writes | Wait without limit, or inherit after a timeout | Inherit after 30 s. `gang wait SUCCESSOR` writes the predecessor's output only after the successor has ended, so an unlimited wait would hang |
 | A successor without a live base | | Inherits at once, as before |
 
-## What remains
-
-A successor that does inherit, after a stalled or failed delivery or 30 s without a client, still has one predecessor's copy of a file to which several have appended.
+A successor that does inherit, after a stalled or failed delivery or 30 s without a client, gets [the appends of all its predecessors](bug-successor-inherits-one-tail.md).

@@ -51,7 +51,7 @@ Three alternating runs of 2566f39d and of this design, on tmpfs and four cores o
 ## What remains
 
 - A job that does not publish a path gets no acknowledgement, so its whiteouts and its own versions stay.
-- A file that is open for writing or locked stays the job's. Its descriptors must keep one version, and the output replaces files by inode.
+- A file that is locked or mapped stays the job's, because its descriptors must keep one version. [One that is only open for writing](bug-open-published-file-ignores-host-change.md) does not.
 - An existing directory whose mode the job has changed stays, because a transfer would undo that mode on the next one at its path.
 
 ## The model test
@@ -85,7 +85,14 @@ A later run with all operations failed in 10 of 150 seeds, and the first fixes u
 | A new link of a published file was a copy until the job's end, which then undid a `chmod` | It is linked to the published file. The final join skips a file with other permissions |
 | A resume restored only one hard link | All its names get a sequence |
 
-With `redeliver` and `resume-unseen`, which are now on, 120 seeds pass. With `hard-link`, an unfinished run of 100 seeds still had two failures. A rename separates a file from the links that the tree lacks, which is
-the expected failure `renamed-hard-link-is-separated`. The writer could link the rename's source instead of copying it; that was not tried. And a resume failed for a missing original, which was not shrunk. The user's consumer now separates the links that it moves out of the base, which is the known `outside-hard-link-stays-old`.
+With `redeliver` and `resume-unseen`, which are now on, 120 seeds pass. With `hard-link`, an unfinished run of 100 seeds still had two failures. A rename separates a file from the links that the tree lacks, and
+a resume failed for a missing original. The user's consumer now separates the links that it moves out of the base, which is the known `outside-hard-link-stays-old`.
 
-`failingOperations` lists the operations with which some seeds still fail. `-shared-operations` turns them on.
+The writer [now links it](bug-renamed-hard-link-is-separated.md), and all operations are on. The first 640 seeds found these:
+
+| Fault | Fix |
+|---|---|
+| A renamed file keeps its inode in the base, so the next lookup led back to the superseded copy | A published copy is joined to no further name |
+| A resume missed the original of a file that the job had published and imported again | The job's mark on a superseded version does not count |
+| A write brought back a hard link that the host had removed since its last lookup | An import examines all known names |
+| A file with the size and time of a superseded one outlived its removal | The listing says that the job has removed such a version |

@@ -22,10 +22,10 @@ The result is a key for each installed version in the job's record, like those o
 
 ## What can still repeat
 
-- One file that a paused writer renames between the revocation's examination and its removal of the name, or that a writer on NFS had linked when it was killed.
+- One file that a writer on NFS had linked when it was killed. Its link count would show that, but a backup by `cp -al` raises it too, and would then lose a product.
 - The files of a directory that a consumer has moved away with the sentinel, unless the job had renamed it into place.
-- The files of a job that has succeeded, if the writer crashes between the deletion of the record and its answer to the leader.
-- The lines of an append, if the writer crashes before it saves the record, and the file is rotated before the repetition.
+- The files of a job that has moved its input directory, if the writer crashes before its answer to the leader. Any other final transfer [keeps its record until then](bug-repeated-final-output-hides-conflict.md).
+- The lines of an append, if the writer crashes before it saves the record, and the file is emptied or [leaves its directory](bug-rotation-after-crash-repeats-lines.md) before the repetition.
 - Everything in an output that is not ordered, which is that of a job that does not publish.
 
 The repetition still transfers the contents of the files that it skips.

@@ -49,7 +49,7 @@ A file that the job creates with `O_APPEND` has a tail at offset 0. Without that
 
 An append is written in place, and gets the job's time only afterwards. A job that removed the file after its checkpoint saw it again while the publication ran, and its next `>>` would have continued the old lines.
 Pausing a publication at every third step showed that in 3 of 16 runs. An open-ended range of times would hide every later file of that name. So the server lists the appended paths at each snapshot, and ignores a removed one
-until that snapshot is published. A `gang fetch` of a running job still has this window, because the server does not learn of it.
+until that snapshot is published. For a `gang fetch`, of which it does not learn, it [reads the append's record](bug-fetch-shows-removed-file.md).
 
 Equal contents were no conflict at first. Three tasks that each raised a counter under `flock` then all succeeded, with a counter of 1. They now count if the job had read the file or taken a lock.
 
@@ -118,7 +118,7 @@ The manifest has only hashes of the ancestors' IDs, so a successor takes any job
 
 My first version dropped the whiteout of a restored directory without an identity. The model test failed in its first seed: that had also hidden the subdirectories of a renamed tree.
 
-Without extended attributes, an empty directory cannot be told from the job's own.
+Without extended attributes, an empty directory can be told from the job's own only [if that never had an entry](bug-unmarked-empty-directory-stays-hidden.md).
 
 ## Published files
 
@@ -136,7 +136,7 @@ Absence also must not be the result of a file that was never written there: for 
 At first any warning ended the comparison for the rest of the job, even one about a file that the job could not remove. The job's record now has the diverted paths, shortened to 4 KiB, and the newest publication that had one.
 
 A file that a rank has locked or open for writing is not compared. Dropping the copy would send later writes to an inode without a name, and give a second locker another inode. Turning the inode into a base link
-in place is right only for an edit in place, and would reuse version numbers by which clients cache blocks. Neither was built: `directory/open-published-file-ignores-host-change`.
+in place is right only for an edit in place, and would reuse version numbers by which clients cache blocks. [Both now exist](bug-open-published-file-ignores-host-change.md) for a file that is not locked.
 
 A shared log is superseded whenever another job appends. The job's next append then starts a new tail, which the file's record would take for a replay, and it would truncate the earlier lines. So a tail has
 its offset among all the job's tails at that path. A resume can go back to the previous tail; the record has that one's hash, and the transfer skips it.

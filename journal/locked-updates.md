@@ -17,7 +17,7 @@ The record covers an open for reading, the descriptors that are open when the lo
 and ends with the job's last lock in a live base.
 
 **A second read.** The server cannot tell which read a write depends on. If the later read counted, `n=$(wc -l <f); sed -i ... f` would lose an update silently. If the first counts, a job that
-holds a lock for its whole run gets a conflict when it rewrites a control file that the user has edited. The first counts, because a conflict loses nothing. The exception is a job whose
+holds a lock for its whole run gets a conflict when it rewrites a control file that the user has edited. The first counts until the job [takes a further lock](bug-second-lock-causes-false-conflict.md), because a conflict loses nothing. The exception is a job whose
 only locks are on large files that it writes: HDF5 takes those by default, and they guard no other file.
 
 **Not detected.**
