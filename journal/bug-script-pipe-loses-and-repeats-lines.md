@@ -1,0 +1,14 @@
+# script-pipe-loses-and-repeats-lines
+
+Left over from [the same bug in srun](bug-srun-pipe-loses-and-repeats-lines.md). After a restart, a pipe from `gang run --once` had one task's lines twice and none of the other's.
+
+Cause: the script's stream merges its tasks, and the client took another task's line at the same position for a revised one.
+
+Fix: from the first difference on, the client counts the printed lines that the replay has yet to repeat. A line that differs from one of them only in numbers is withheld, since nothing tells a revision from another task's line yet.
+If the printed line comes after all, the withheld one takes its place. Holding every line until its checkpoint would stall a program that waits for one, and separate streams would lose the order with the script's own lines.
+
+Not fixed: a replay of over 8,192 lines, or from within a line, is still matched by position until its last 8,192.
+
+Tests: `TestMergedLinesArePrintedOnceInAnyOrder`, `TestMergedOutputEndsWithTheSurvivingHistory`, `test/regression/workflows/script-pipe-loses-and-repeats-lines`.
+
+Cost: two more checksums for each line of such a stream, and 128 KiB. A withheld line is also reported as a revision. If a replay revises a line, and a later one equals the old version, the pipe gets the two versions in exchanged places.
