@@ -12,6 +12,6 @@ a background launcher ignores `SIGINT`, and `timeout` and `setsid` leave the gro
 A launcher must still learn of the signal: it exits if it waits for slots, and after `SIGTERM` it gives the other tasks 30 s instead of 0.5 s. Go does not show a signal's sender, so the agent sends
 a real-time signal that stands for the original. A launcher that was restored from an earlier release ignores it, so [such a job keeps the old route](bug-upgraded-step-loses-grace-period.md).
 
-A task that is being started at that moment can miss the signal. `timeout` is recognized by the name of its executable. Any other wrapper that forwards a signal doubles it, as under Slurm.
+A launcher that has started no task yet [exits instead](bug-starting-step-misses-signal.md). `timeout` is recognized by the name of its executable. Any other wrapper that forwards a signal doubles it, as under Slurm.
 
 The ranks of a job without `--once` keep the rule of `mpirun`: only their process groups get the signal.

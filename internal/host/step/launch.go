@@ -92,8 +92,8 @@ func (l *launch) run(dialect launcher.Dialect, arguments []string) (exitCode int
 	for isGranted := false; !isGranted; {
 		select {
 		case received := <-l.signals:
-			if number, _ := decodeNotice(received.(syscall.Signal)); !l.ignoredSignals[number] && received != taskTerminationNotice {
-				return signalExitCodeBase + int(number), nil
+			if exitCode := l.getEarlyExitCode(received); exitCode != 0 {
+				return exitCode, nil
 			}
 		case err := <-granted:
 			if isGranted = true; err != nil {
@@ -105,6 +105,14 @@ func (l *launch) run(dialect launcher.Dialect, arguments []string) (exitCode int
 	// The server closes the connection once the slots are free, so the next step finds them.
 	_, _ = conn.send(leaseRequest{}), conn.receive(&lease)
 	return exitCode, err
+}
+
+// getEarlyExitCode returns 0 unless received ends a launcher that has started no task. Tasks that started later would miss it.
+func (l *launch) getEarlyExitCode(received os.Signal) int {
+	if number, _ := decodeNotice(received.(syscall.Signal)); !l.ignoredSignals[number] && received != taskTerminationNotice {
+		return signalExitCodeBase + int(number)
+	}
+	return 0
 }
 
 // runningStep is the launcher's side of a step.
@@ -140,6 +148,11 @@ func (l *launch) runStep(step *placedStep) (exitCode int, err error) {
 	}
 	if err := r.connectServers(step.TaskSlots); err != nil {
 		return 1, err
+	}
+	for len(l.signals) > 0 {
+		if exitCode := l.getEarlyExitCode(<-l.signals); exitCode != 0 {
+			return exitCode, nil
+		}
 	}
 	var tasks sync.WaitGroup
 	input := newInputChunk(nil, l.streams[0])
