@@ -12,4 +12,4 @@ Test: test/regression/directory/pipe-between-ranks-hangs, and `TestOnlyAPipeBetw
 Cost: a read of /proc for each lookup of a pipe.
 
 A job that ended within those 10 s succeeded, although a nonblocking reader had got no data. The answer to Stop now carries the pending error, and it replaces a success.
-Failing at the open would refuse ranks that each use a pipe of the same name for themselves. A restart within the 10 s still forgets the opens before its checkpoint.
+Failing at the open would refuse ranks that each use a pipe of the same name for themselves. [Checkpoints save the opens](bug-restart-forgets-pipe-opens.md).

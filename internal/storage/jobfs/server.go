@@ -130,6 +130,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 	}
 	s.config.Image = nil // Accept replaces the image, and the first one must not stay referenced.
 	s.startPublication()
+	s.restorePipeUses(saved.UsedPipes)
 	if err := s.restoreLocks(saved.Locks); err != nil {
 		return nil, err
 	}

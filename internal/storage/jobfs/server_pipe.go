@@ -1,11 +1,16 @@
 package jobfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
 // pipePartnerTimeout is how long the other end of a named pipe may take to be opened in the same VM,
@@ -20,7 +25,8 @@ type pipeUse struct{ hasReader, hasWriter, hasReadWriter bool }
 
 // splitPipe is a named pipe whose ends are in different VMs so far.
 type splitPipe struct {
-	err error
+	path string
+	err  error
 	// deadline is an unpaused time, or 0 until the next RecordUnpausedTime.
 	deadline   time.Duration
 	isReported bool
@@ -31,6 +37,10 @@ func (u pipeUse) lacksReader() bool { return !u.hasReader && u.hasWriter != u.ha
 func (u pipeUse) lacksWriter() bool { return !u.hasWriter && u.hasReader != u.hasReadWriter }
 
 func (s *Server) recordPipeOpen(node *Inode, rank, access uint32) {
+	s.recordPipeUse(node, node.getPath(), rank, access)
+}
+
+func (s *Server) recordPipeUse(node *Inode, path string, rank, access uint32) {
 	sharing := node.getSharing()
 	if sharing.pipeUses == nil {
 		sharing.pipeUses = map[uint32]pipeUse{}
@@ -41,14 +51,50 @@ func (s *Server) recordPipeOpen(node *Inode, rank, access uint32) {
 		return
 	}
 	delete(s.splitPipes, node)
-	err := checkPipeUses(node.getPath(), sharing.pipeUses)
+	err := checkPipeUses(path, sharing.pipeUses)
 	if err == nil {
 		return
 	}
 	if s.splitPipes == nil {
 		s.splitPipes = map[*Inode]*splitPipe{}
 	}
-	s.splitPipes[node] = &splitPipe{err: err}
+	s.splitPipes[node] = &splitPipe{path: path, err: err}
+}
+
+// encodePipeUses lets a restart remember the opens before its checkpoint, which no rank repeats.
+func (s *Server) encodePipeUses() (pipes []*jobfspb.UsedPipe) {
+	for node, split := range s.splitPipes {
+		pipes = append(pipes, encodePipeUse(node, split.path))
+	}
+	for _, node := range s.tree.Inodes {
+		if node.sharing != nil && node.sharing.pipeUses != nil && s.splitPipes[node] == nil {
+			pipes = append(pipes, encodePipeUse(node, ""))
+		}
+	}
+	slices.SortFunc(pipes, func(a, b *jobfspb.UsedPipe) int { return cmp.Compare(a.Inode, b.Inode) })
+	return pipes
+}
+
+func encodePipeUse(node *Inode, splitPath string) *jobfspb.UsedPipe {
+	pipe := &jobfspb.UsedPipe{Inode: node.number, SplitPath: []byte(splitPath)}
+	for _, rank := range slices.Sorted(maps.Keys(node.sharing.pipeUses)) {
+		use := node.sharing.pipeUses[rank]
+		for access, isUsed := range [...]bool{unix.R_OK: use.hasReader, unix.W_OK: use.hasWriter, unix.R_OK | unix.W_OK: use.hasReadWriter} {
+			if isUsed {
+				pipe.Opens = append(pipe.Opens, &jobfspb.PipeOpen{Rank: rank, Access: uint32(access)})
+			}
+		}
+	}
+	return pipe
+}
+
+func (s *Server) restorePipeUses(pipes []*jobfspb.UsedPipe) {
+	for _, pipe := range pipes {
+		node := cmp.Or(s.tree.Inodes[pipe.Inode], &Inode{number: pipe.Inode})
+		for _, open := range pipe.Opens {
+			s.recordPipeUse(node, string(pipe.SplitPath), open.Rank, open.Access)
+		}
+	}
 }
 
 // RecordUnpausedTime takes the total time for which the incarnation's ranks could run, and reports a named pipe whose

@@ -47,7 +47,7 @@ func (s *Server) Snapshot() (*Snapshot, error) {
 	s.tree.pruneContestedDirectories()
 	s.recordSavedLocks()
 	snapshot, storage := &Snapshot{server: s, tree: s.tree.Encode(), unusedObjects: map[fsvolume.ObjectKey]*session{}}, s.storage
-	snapshot.tree.Locks = s.encodeLocks()
+	snapshot.tree.Locks, snapshot.tree.UsedPipes = s.encodeLocks(), s.encodePipeUses()
 	snapshot.waitForFiles = storage.queueTask(func() error {
 		for _, file := range storage.changedFiles {
 			snapshot.changedFiles = append(snapshot.changedFiles, *file)

@@ -1374,7 +1374,8 @@ type Tree struct {
 	ClaimSequence        uint64                `protobuf:"fixed64,152,opt,name=claim_sequence,json=claimSequence,proto3" json:"claim_sequence,omitempty"`
 	ContestedDirectories []*ContestedDirectory `protobuf:"bytes,153,rep,name=contested_directories,json=contestedDirectories,proto3" json:"contested_directories,omitempty"`
 	// The path, modification time and mode of the newest published files that have taken someone else's permissions.
-	AdoptedModes  []*Entry `protobuf:"bytes,154,rep,name=adopted_modes,json=adoptedModes,proto3" json:"adopted_modes,omitempty"`
+	AdoptedModes  []*Entry    `protobuf:"bytes,154,rep,name=adopted_modes,json=adoptedModes,proto3" json:"adopted_modes,omitempty"`
+	UsedPipes     []*UsedPipe `protobuf:"bytes,490,rep,name=used_pipes,json=usedPipes,proto3" json:"used_pipes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1528,6 +1529,129 @@ func (x *Tree) GetAdoptedModes() []*Entry {
 	return nil
 }
 
+func (x *Tree) GetUsedPipes() []*UsedPipe {
+	if x != nil {
+		return x.UsedPipes
+	}
+	return nil
+}
+
+// UsedPipe is how the job's VMs have opened a named pipe.
+type UsedPipe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The pipe may have been removed.
+	Inode uint64      `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Opens []*PipeOpen `protobuf:"bytes,2,rep,name=opens,proto3" json:"opens,omitempty"`
+	// Set while the pipe's ends are in different VMs.
+	SplitPath     []byte `protobuf:"bytes,3,opt,name=split_path,json=splitPath,proto3" json:"split_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsedPipe) Reset() {
+	*x = UsedPipe{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedPipe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedPipe) ProtoMessage() {}
+
+func (x *UsedPipe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedPipe.ProtoReflect.Descriptor instead.
+func (*UsedPipe) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *UsedPipe) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *UsedPipe) GetOpens() []*PipeOpen {
+	if x != nil {
+		return x.Opens
+	}
+	return nil
+}
+
+func (x *UsedPipe) GetSplitPath() []byte {
+	if x != nil {
+		return x.SplitPath
+	}
+	return nil
+}
+
+type PipeOpen struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rank  uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	// The R_OK and W_OK bits of the open mode.
+	Access        uint32 `protobuf:"varint,2,opt,name=access,proto3" json:"access,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PipeOpen) Reset() {
+	*x = PipeOpen{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PipeOpen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PipeOpen) ProtoMessage() {}
+
+func (x *PipeOpen) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PipeOpen.ProtoReflect.Descriptor instead.
+func (*PipeOpen) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PipeOpen) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *PipeOpen) GetAccess() uint32 {
+	if x != nil {
+		return x.Access
+	}
+	return 0
+}
+
 // FormerOutput is a version that a transfer of the job or of an ancestor may have left at a job path, and that the job no longer has there.
 type FormerOutput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1543,7 +1667,7 @@ type FormerOutput struct {
 
 func (x *FormerOutput) Reset() {
 	*x = FormerOutput{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1679,7 @@ func (x *FormerOutput) String() string {
 func (*FormerOutput) ProtoMessage() {}
 
 func (x *FormerOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1692,7 @@ func (x *FormerOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerOutput.ProtoReflect.Descriptor instead.
 func (*FormerOutput) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{16}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FormerOutput) GetPath() []byte {
@@ -1610,7 +1734,7 @@ type ContestedDirectory struct {
 
 func (x *ContestedDirectory) Reset() {
 	*x = ContestedDirectory{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1746,7 @@ func (x *ContestedDirectory) String() string {
 func (*ContestedDirectory) ProtoMessage() {}
 
 func (x *ContestedDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[17]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1759,7 @@ func (x *ContestedDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContestedDirectory.ProtoReflect.Descriptor instead.
 func (*ContestedDirectory) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{17}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ContestedDirectory) GetInode() uint64 {
@@ -1663,7 +1787,7 @@ type DirectoryMove struct {
 
 func (x *DirectoryMove) Reset() {
 	*x = DirectoryMove{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1799,7 @@ func (x *DirectoryMove) String() string {
 func (*DirectoryMove) ProtoMessage() {}
 
 func (x *DirectoryMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[18]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1812,7 @@ func (x *DirectoryMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryMove.ProtoReflect.Descriptor instead.
 func (*DirectoryMove) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{18}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DirectoryMove) GetOldPath() []byte {
@@ -1725,7 +1849,7 @@ type UndoneChange struct {
 
 func (x *UndoneChange) Reset() {
 	*x = UndoneChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1861,7 @@ func (x *UndoneChange) String() string {
 func (*UndoneChange) ProtoMessage() {}
 
 func (x *UndoneChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[19]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1874,7 @@ func (x *UndoneChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneChange.ProtoReflect.Descriptor instead.
 func (*UndoneChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{19}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UndoneChange) GetPath() []byte {
@@ -1885,7 +2009,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2021,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2034,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{20}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -2227,7 +2351,7 @@ type InputManifest struct {
 
 func (x *InputManifest) Reset() {
 	*x = InputManifest{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2363,7 @@ func (x *InputManifest) String() string {
 func (*InputManifest) ProtoMessage() {}
 
 func (x *InputManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[21]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2376,7 @@ func (x *InputManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputManifest.ProtoReflect.Descriptor instead.
 func (*InputManifest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{21}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InputManifest) GetId() string {
@@ -2322,7 +2446,7 @@ type InheritedChange struct {
 
 func (x *InheritedChange) Reset() {
 	*x = InheritedChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[22]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2458,7 @@ func (x *InheritedChange) String() string {
 func (*InheritedChange) ProtoMessage() {}
 
 func (x *InheritedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[22]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2471,7 @@ func (x *InheritedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChange.ProtoReflect.Descriptor instead.
 func (*InheritedChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{22}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InheritedChange) GetPath() []byte {
@@ -2439,7 +2563,7 @@ type VolumeIndex_Object struct {
 
 func (x *VolumeIndex_Object) Reset() {
 	*x = VolumeIndex_Object{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[23]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2575,7 @@ func (x *VolumeIndex_Object) String() string {
 func (*VolumeIndex_Object) ProtoMessage() {}
 
 func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[23]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2625,7 @@ type InheritedChange_Tail struct {
 
 func (x *InheritedChange_Tail) Reset() {
 	*x = InheritedChange_Tail{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[24]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2637,7 @@ func (x *InheritedChange_Tail) String() string {
 func (*InheritedChange_Tail) ProtoMessage() {}
 
 func (x *InheritedChange_Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[24]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2650,7 @@ func (x *InheritedChange_Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChange_Tail.ProtoReflect.Descriptor instead.
 func (*InheritedChange_Tail) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *InheritedChange_Tail) GetAuthor() uint64 {
@@ -2684,7 +2808,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xde\x06\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\x94\a\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -2704,7 +2828,17 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\fput_receipts\x18\x97\x01 \x03(\x06R\vputReceipts\x12&\n" +
 	"\x0eclaim_sequence\x18\x98\x01 \x01(\x06R\rclaimSequence\x12T\n" +
 	"\x15contested_directories\x18\x99\x01 \x03(\v2\x1e.gang.jobfs.ContestedDirectoryR\x14contestedDirectories\x127\n" +
-	"\radopted_modes\x18\x9a\x01 \x03(\v2\x11.gang.jobfs.EntryR\fadoptedModes\"\x86\x01\n" +
+	"\radopted_modes\x18\x9a\x01 \x03(\v2\x11.gang.jobfs.EntryR\fadoptedModes\x124\n" +
+	"\n" +
+	"used_pipes\x18\xea\x03 \x03(\v2\x14.gang.jobfs.UsedPipeR\tusedPipes\"k\n" +
+	"\bUsedPipe\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12*\n" +
+	"\x05opens\x18\x02 \x03(\v2\x14.gang.jobfs.PipeOpenR\x05opens\x12\x1d\n" +
+	"\n" +
+	"split_path\x18\x03 \x01(\fR\tsplitPath\"6\n" +
+	"\bPipeOpen\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x16\n" +
+	"\x06access\x18\x02 \x01(\rR\x06access\"\x86\x01\n" +
 	"\fFormerOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
 	"\x05times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\x05times\x12!\n" +
@@ -2819,7 +2953,7 @@ func file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(Lock_Type)(0),               // 0: gang.jobfs.Lock.Type
 	(*Attributes)(nil),           // 1: gang.jobfs.Attributes
@@ -2838,15 +2972,17 @@ var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(*Lock)(nil),                 // 14: gang.jobfs.Lock
 	(*HeldLock)(nil),             // 15: gang.jobfs.HeldLock
 	(*Tree)(nil),                 // 16: gang.jobfs.Tree
-	(*FormerOutput)(nil),         // 17: gang.jobfs.FormerOutput
-	(*ContestedDirectory)(nil),   // 18: gang.jobfs.ContestedDirectory
-	(*DirectoryMove)(nil),        // 19: gang.jobfs.DirectoryMove
-	(*UndoneChange)(nil),         // 20: gang.jobfs.UndoneChange
-	(*Entry)(nil),                // 21: gang.jobfs.Entry
-	(*InputManifest)(nil),        // 22: gang.jobfs.InputManifest
-	(*InheritedChange)(nil),      // 23: gang.jobfs.InheritedChange
-	(*VolumeIndex_Object)(nil),   // 24: gang.jobfs.VolumeIndex.Object
-	(*InheritedChange_Tail)(nil), // 25: gang.jobfs.InheritedChange.Tail
+	(*UsedPipe)(nil),             // 17: gang.jobfs.UsedPipe
+	(*PipeOpen)(nil),             // 18: gang.jobfs.PipeOpen
+	(*FormerOutput)(nil),         // 19: gang.jobfs.FormerOutput
+	(*ContestedDirectory)(nil),   // 20: gang.jobfs.ContestedDirectory
+	(*DirectoryMove)(nil),        // 21: gang.jobfs.DirectoryMove
+	(*UndoneChange)(nil),         // 22: gang.jobfs.UndoneChange
+	(*Entry)(nil),                // 23: gang.jobfs.Entry
+	(*InputManifest)(nil),        // 24: gang.jobfs.InputManifest
+	(*InheritedChange)(nil),      // 25: gang.jobfs.InheritedChange
+	(*VolumeIndex_Object)(nil),   // 26: gang.jobfs.VolumeIndex.Object
+	(*InheritedChange_Tail)(nil), // 27: gang.jobfs.InheritedChange.Tail
 }
 var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	2,  // 0: gang.jobfs.Attributes.base:type_name -> gang.jobfs.BaseReference
@@ -2864,35 +3000,37 @@ var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	11, // 12: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
 	8,  // 13: gang.jobfs.Inode.close_state:type_name -> gang.jobfs.CloseState
 	5,  // 14: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
-	24, // 15: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	26, // 15: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
 	0,  // 16: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
 	14, // 17: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
 	10, // 18: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
 	15, // 19: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	21, // 20: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
-	20, // 21: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
-	19, // 22: gang.jobfs.Tree.directory_moves:type_name -> gang.jobfs.DirectoryMove
-	21, // 23: gang.jobfs.Tree.locked_reads:type_name -> gang.jobfs.Entry
-	17, // 24: gang.jobfs.Tree.former_outputs:type_name -> gang.jobfs.FormerOutput
-	18, // 25: gang.jobfs.Tree.contested_directories:type_name -> gang.jobfs.ContestedDirectory
-	21, // 26: gang.jobfs.Tree.adopted_modes:type_name -> gang.jobfs.Entry
-	4,  // 27: gang.jobfs.FormerOutput.times:type_name -> gang.jobfs.TimeRange
-	21, // 28: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
-	3,  // 29: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
-	21, // 30: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	21, // 31: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	7,  // 32: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
-	21, // 33: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	21, // 34: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	23, // 35: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	3,  // 36: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
-	25, // 37: gang.jobfs.InheritedChange.tails:type_name -> gang.jobfs.InheritedChange.Tail
-	12, // 38: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 20: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
+	22, // 21: gang.jobfs.Tree.undone_changes:type_name -> gang.jobfs.UndoneChange
+	21, // 22: gang.jobfs.Tree.directory_moves:type_name -> gang.jobfs.DirectoryMove
+	23, // 23: gang.jobfs.Tree.locked_reads:type_name -> gang.jobfs.Entry
+	19, // 24: gang.jobfs.Tree.former_outputs:type_name -> gang.jobfs.FormerOutput
+	20, // 25: gang.jobfs.Tree.contested_directories:type_name -> gang.jobfs.ContestedDirectory
+	23, // 26: gang.jobfs.Tree.adopted_modes:type_name -> gang.jobfs.Entry
+	17, // 27: gang.jobfs.Tree.used_pipes:type_name -> gang.jobfs.UsedPipe
+	18, // 28: gang.jobfs.UsedPipe.opens:type_name -> gang.jobfs.PipeOpen
+	4,  // 29: gang.jobfs.FormerOutput.times:type_name -> gang.jobfs.TimeRange
+	23, // 30: gang.jobfs.UndoneChange.input:type_name -> gang.jobfs.Entry
+	3,  // 31: gang.jobfs.UndoneChange.outputs:type_name -> gang.jobfs.Whiteout
+	23, // 32: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	23, // 33: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	7,  // 34: gang.jobfs.Entry.unseen_links:type_name -> gang.jobfs.UnseenLinks
+	23, // 35: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	23, // 36: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	25, // 37: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	3,  // 38: gang.jobfs.InheritedChange.whiteout:type_name -> gang.jobfs.Whiteout
+	27, // 39: gang.jobfs.InheritedChange.tails:type_name -> gang.jobfs.InheritedChange.Tail
+	12, // 40: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
@@ -2902,15 +3040,15 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 	}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[20].OneofWrappers = []any{}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
