@@ -20,7 +20,9 @@ The sum is `TimeAccount.unpaused_seconds`. Each checkpoint has it, so a rollback
 The leader gets it with each report. The hosts get it every 300 ms in a stream, and write it to the timing page of each VM, where servers, launchers and the init read it.
 They also subtract the VM's waits for the job directory, up to a minute for each timer: a wait can outlast an outage until TCP retransmits, and one below 1.5 s is no outage at all.
 
-Not covered: a link between two hosts that both reach the coordinator counts until the failure timeout. A program's own timers, such as `timeout 1h`, see pauses as they would see `SIGSTOP`.
+A link between two hosts that both reach the coordinator used to count until the failure timeout, which overload extends. A host now reports a peer that has answered no probe for 1.5 s, and
+the clock stops then (`testdata/unpaused`). The start of that silence still counts: to drop it, every tick would have to wait for a later probe of every link, and each timer would fire seconds late.
+A program's own timers, such as `timeout 1h`, see pauses as they would see `SIGSTOP`.
 
 ## The timers
 
@@ -53,7 +55,8 @@ Not covered: a link between two hosts that both reach the coordinator counts unt
 
 A cut in the grace period has only files and logs, so a host failure after it ends the job. The clock does not change that. Two ways out were examined, and neither was built.
 A restart from the cut before `SIGTERM` would send the message twice and undo files that it has announced. A full cut cannot be taken once a rank has died of the signal, and its restore would need a state
-for a job that is partly dead. Nothing that was published is lost, but the rest of the grace period is.
+for a job that is partly dead. Even while all ranks live, the message would wait for a save of 3 to 4 minutes at full size, with the ranks frozen so that their grace period lasts.
+Nothing that was published is lost, but the rest of the grace period is: `test/regression/leads/last-message-prevents-repeated-stop`.
 
 ## Cost
 

@@ -129,6 +129,7 @@ func (r Reply) applyTo(c *Coordinator) {
 
 func (r HostReport) applyTo(c *Coordinator) {
 	if !c.isOver() {
+		c.observeLinks(r.Host, r.Report)
 		c.observeHost(r.Host, r.Report)
 	}
 }

@@ -1,6 +1,10 @@
 package coordinator
 
-import "time"
+import (
+	"time"
+
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
 
 // The job has one clock of the time in which its ranks could run. It stands still in outages, holds, and the pauses
 // of cuts and moves. Each checkpoint saves it, so a rollback turns it back. The leader gets it with the progress, and the
@@ -12,8 +16,10 @@ const maxReportGap = 1500 * time.Millisecond
 // unpausedTicks measures by the coordinator's uptime, so that a pause of its host adds nothing.
 type unpausedTicks struct {
 	lastUptime time.Duration
-	// hasLateHost is set if the newest tick found a host silent for maxReportGap.
+	// hasLateHost is set if the newest tick found a host or a link silent for maxReportGap.
 	hasLateHost bool
+	// silentLinkEnd is the uptime until which a host's report of a silent link applies.
+	silentLinkEnd time.Duration
 	// unconfirmed are the ticks after which some host has not reported yet, oldest first.
 	unconfirmed []unpausedTick
 }
@@ -25,7 +31,7 @@ func (c *Coordinator) countUnpausedTick() {
 	ticks, uptime := &c.detector.ticks, c.detector.uptime
 	tick, oldestReport := unpausedTick{endUptime: uptime, duration: uptime - ticks.lastUptime}, c.findOldestReport()
 	ticks.lastUptime = uptime
-	if ticks.hasLateHost = oldestReport < uptime-maxReportGap; ticks.hasLateHost || c.isInOutage() {
+	if ticks.hasLateHost = oldestReport < uptime-maxReportGap || uptime < ticks.silentLinkEnd; ticks.hasLateHost || c.isInOutage() {
 		ticks.unconfirmed = nil
 		return
 	}
@@ -35,6 +41,14 @@ func (c *Coordinator) countUnpausedTick() {
 	}
 	for ; len(ticks.unconfirmed) > 0 && ticks.unconfirmed[0].endUptime <= oldestReport; ticks.unconfirmed = ticks.unconfirmed[1:] {
 		c.ledger.AddUnpausedTime(ticks.unconfirmed[0].duration)
+	}
+}
+
+// observeLinks stops the clock while host reports a silent link, which is an outage only from the failure timeout on.
+func (c *Coordinator) observeLinks(host string, report *workerpb.Report) {
+	const reportLifetime = 250 * time.Millisecond // It covers the gap between two reports.
+	if report.HasSilentLink && c.hosts[host] != nil {
+		c.detector.ticks.silentLinkEnd = c.detector.uptime + reportLifetime
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/liveness"
@@ -121,6 +122,12 @@ func (g *group) CheckStreams() error {
 
 func (g *group) ListUnreachableHosts() []string {
 	return g.network.ListUnreachableHosts(g.host.FailureTimeout.Get())
+}
+
+// HasSilentLink implements worker.LinkObserver.
+func (g *group) HasSilentLink() bool {
+	const minSilence = 1500 * time.Millisecond // The same as for a host's reports to the coordinator.
+	return len(g.network.ListUnreachableHosts(minSilence)) > 0
 }
 
 func (g *group) GetStagingMemory() worker.StagingMemory {

@@ -59,6 +59,9 @@ func (j *job) sampleRanks() *workerpb.Report {
 	return report
 }
 
+// LinkObserver is a Group that knows workerpb.Report.HasSilentLink.
+type LinkObserver interface{ HasSilentLink() bool }
+
 func (j *job) buildReport() *workerpb.Report {
 	sampled, _ := j.sampling.Run(samplingTimeout, j.sampleRanks)
 	report := &workerpb.Report{Signals: sampled.GetSignals(), Samples: sampled.GetSamples(), TransferredBytes: sampled.GetTransferredBytes()}
@@ -84,6 +87,9 @@ func (j *job) buildReport() *workerpb.Report {
 		peers := group.ListUnreachableHosts()
 		j.apply(func(now time.Time) sequencer.Effects { return j.sequencer.SetLacksPeer(now, len(peers) > 0) })
 		report.UnreachableHosts = append(peers, j.volumeLinks.listUnreachableHosts()...)
+		if observer, ok := group.(LinkObserver); ok {
+			report.HasSilentLink = observer.HasSilentLink()
+		}
 		report.MayOverflowStaging = group.GetStagingMemory().mayOverflow()
 		report.NeedsPrestaging = len(j.listPrestagedMembers()) > 0
 	}
