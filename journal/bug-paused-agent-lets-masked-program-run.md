@@ -8,6 +8,9 @@ Fix: it sends `SIGSTOP` with a mark in its `siginfo_t`. The thread waits for its
 The danger had been a `SIGSTOP` that outlives the tracer's attachment, so it is sent only while the tracer's thread is itself stopped. Such a program still runs on if its agent is merely starved,
 or frozen by a cgroup, or if it has `SIGCONT` pending, which `SIGSTOP` would discard.
 
+Two extensions were examined and not built. A cgroup that freezes the agent freezes the watchdog too. For a starved agent, both sides would have to check for a leftover stop after each detachment, and undo it with `SIGCONT`.
+A program that blocks all signals would find that pending, and a user's own `SIGSTOP` at that moment would be lost. That trades lost time for a changed result. No test starves an agent.
+
 Test: `paused-agent-lets-masked-program-run` and `masked-program-continues-after-paused-agent` in `test/regression/leads`. The first lost 4.8 s at an interval of 5 s and a failure timeout of 60 s.
 
 Cost: none.

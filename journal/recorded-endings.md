@@ -27,8 +27,8 @@ it follows a kill, and the leader keeps the last one that does not. The flag is 
 
 Reusing `retained_checkpoint` was the first plan. It fails if a time limit or cancellation falls between the kill and the failure, since the output then needs that field.
 
-Costs: one more checkpoint on disk until the job ends, and signals are pruned only up to it. A job that tolerated a kill and fails later for another reason is
-still reported as exceeding its memory limit, as before, and now resumes from the older state.
+Costs: one more checkpoint on disk until the job ends, and signals are pruned only up to it. A job that tolerated a kill and fails later for another reason
+still has the cause `memory_limit`, as under Slurm, and resumes from the older state. Nothing shows whether a script's exit code follows from the kill, so unless that code is 137, the reason says that it may not.
 
 ## Signals
 

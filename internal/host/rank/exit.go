@@ -105,10 +105,14 @@ func (r *Rank) describeMemberExitLocked(m *member, status sandbox.ExitStatus, le
 			exit.Description += " after one of its processes was killed"
 		}
 		exit.ExceededMemoryLimit = true
+		subject := ": it"
+		if killCode, _ := guestenv.DescribeExit(sandbox.ExitStatus{Signal: syscall.SIGKILL}); exit.Code != killCode {
+			subject = "; before that, and perhaps without causing it, one of its processes was killed because it"
+		}
 		if poolBytes := r.getMemoryPoolBytes(); poolBytes > 0 {
-			exit.Description += fmt.Sprintf(": it exceeded its node's memory limit of %s (--memory-per-rank for each slot)", humanize.IBytes(poolBytes))
+			exit.Description += fmt.Sprintf("%s exceeded its node's memory limit of %s (--memory-per-rank for each slot)", subject, humanize.IBytes(poolBytes))
 		} else {
-			exit.Description += fmt.Sprintf(": it exceeded its memory limit of %s (--memory-per-rank)", humanize.IBytes(r.getSpec().GetRankMemoryLimit(m.rank)))
+			exit.Description += fmt.Sprintf("%s exceeded its memory limit of %s (--memory-per-rank)", subject, humanize.IBytes(r.getSpec().GetRankMemoryLimit(m.rank)))
 		}
 	case status.Signal != 0:
 		exit.UnexplainedKill = status.Signal == syscall.SIGKILL && !r.killRequested
