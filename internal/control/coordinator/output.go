@@ -34,7 +34,16 @@ type outputSave struct {
 func (c *Coordinator) saveOutput() {
 	o := &outputSave{phase: cutPlanning}
 	c.beginOperation(o)
+	if c.ending.oneCopyResult != nil {
+		o.capture(c, &gangpb.CheckpointPlan{RankReplicas: make([]string, len(c.job.Ranks))})
+		return
+	}
 	c.askLeader(o, c.newPlanRequest())
+}
+
+func (o *outputSave) capture(c *Coordinator, plan *gangpb.CheckpointPlan) {
+	o.phase, o.plan = cutCapturing, plan
+	c.runStep(o, c.ending.outputHosts, pauseTimeout, newCaptureCommand())
 }
 
 func (o *outputSave) String() string { return fmt.Sprintf("output %v", o.phase) }
@@ -50,8 +59,7 @@ func (o *outputSave) handleLeaderReply(c *Coordinator, reply Reply) {
 	case reply.Err != nil:
 		c.endOperation(o, reply.Err)
 	default:
-		o.phase, o.plan = cutCapturing, reply.Message.(*gangpb.CheckpointPlan)
-		c.runStep(o, c.ending.outputHosts, pauseTimeout, newCaptureCommand())
+		o.capture(c, reply.Message.(*gangpb.CheckpointPlan))
 	}
 }
 
@@ -68,7 +76,7 @@ func (o *outputSave) completeStep(c *Coordinator, answers results) {
 	}
 	o.phase, checkpoint.TaskFailureCount = cutCommitting, c.ending.taskFailureCount
 	c.askLeader(o, &gangpb.CommitCheckpointRequest{
-		Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: gangpb.Continuation_CONTINUATION_END, Result: c.ending.result,
+		Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: gangpb.Continuation_CONTINUATION_END, Result: cmp.Or(c.ending.oneCopyResult, c.ending.result),
 	})
 }
 
@@ -84,11 +92,13 @@ func (o *outputSave) end(c *Coordinator, cause error) {
 	}
 	c.backOffAfterAbort(cause)
 	e.saveCount++
-	e.saveFailureTime = cmp.Or(e.saveFailureTime, c.now)
+	e.saveFailureTime, e.oneCopyResult = cmp.Or(e.saveFailureTime, c.now), nil
 	switch {
 	case e.saveCount < maxFinalSaveCount:
 	case e.isRepeatable() && !c.lacksReplicaHost(cause) && slices.Contains(e.outputHosts, getFaultyHost(cause)):
-		c.restartWithoutOutputHost(cause)
+		if !e.tryOneCopy(e.result, cause) {
+			c.restartWithoutOutputHost(cause)
+		}
 	case e.stopRequest.GetState() == gangpb.JobState_JOB_STATE_CANCELED:
 		c.endWithoutOutput(e.stopRequest, cause)
 	case e.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
@@ -116,8 +126,21 @@ func getFinalSavePeriod(cause error) time.Duration {
 	return finalSavePeriod
 }
 
-// endWithoutOutput ends the job with the files and logs of its checkpoint, and says so in its reason.
+// tryOneCopy reports whether the next save omits the second copies, because cause says that no disk takes them. The leader repairs them later.
+func (e *ending) tryOneCopy(result *gangpb.JobResult, cause error) bool {
+	if e.hasTriedOneCopy || result.State == gangpb.JobState_JOB_STATE_SUCCEEDED || !stepfailure.Classify(cause, workerpb.Transient).IsReplicaDiskFault {
+		return false
+	}
+	e.hasTriedOneCopy, e.oneCopyResult = true, proto.CloneOf(result)
+	e.oneCopyResult.Reason += "; its output was saved on one host only, and gets a second copy once there is room: " + cause.Error()
+	return true
+}
+
+// endWithoutOutput ends the job with the files and logs of its checkpoint, and says so in its reason, unless tryOneCopy applies.
 func (c *Coordinator) endWithoutOutput(result *gangpb.JobResult, cause error) {
+	if c.ending.tryOneCopy(result, cause) {
+		return
+	}
 	result = proto.CloneOf(result)
 	result.Reason += "; " + c.job.Checkpoint.DescribeUnsavedOutput(cause.Error())
 	c.endWithoutSaving(result)

@@ -30,7 +30,7 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint()), c.checkHoldersAreUp(j, request.GetCheckpoint()),
+	if err := cmp.Or(validateSuccession(j, request), c.validateHolders(j, request.GetCheckpoint(), acceptsOneCopy(request)), c.checkHoldersAreUp(j, request.GetCheckpoint()),
 		c.checkHandoverFits(j, request.GetContinuation())); err != nil {
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
@@ -122,6 +122,16 @@ func validateSuccession(j *job, request *gangpb.CommitCheckpointRequest) error {
 
 // validateCopies enforces P1: each image is in the current stores of two hosts.
 func (s *hostSet) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
+	return s.validateHolders(j, checkpoint, false)
+}
+
+// acceptsOneCopy reports whether request has the output of a job that must end, and would otherwise lose it. The job keeps its
+// last checkpoint beside it.
+func acceptsOneCopy(request *gangpb.CommitCheckpointRequest) bool {
+	return request.GetContinuation() == gangpb.Continuation_CONTINUATION_END && request.GetResult().GetState() != stateSucceeded && request.GetCheckpoint().IsOutput()
+}
+
+func (s *hostSet) validateHolders(j *job, checkpoint *gangpb.Checkpoint, acceptsOneCopy bool) error {
 	if checkpoint.GetDirectory() == nil {
 		return errors.New("it has no image of the job directory")
 	}
@@ -138,7 +148,7 @@ func (s *hostSet) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
 				return fmt.Errorf("%s lists host %s twice", name, holder.GetHost())
 			}
 		}
-		if len(hosts) < s.countRequiredCopies(j.GetSpec()) {
+		if len(hosts) < s.countRequiredCopies(j.GetSpec()) && (len(hosts) == 0 || !acceptsOneCopy) {
 			return fmt.Errorf("%s has holder count %d, expected at least %d", name, len(hosts), s.countRequiredCopies(j.GetSpec()))
 		}
 	}
