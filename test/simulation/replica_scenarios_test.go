@@ -139,3 +139,18 @@ func TestNoCommitNamesAHostThatDiedAfterItConfirmedACopy(t *testing.T) {
 		}
 	})
 }
+
+func TestHostThatDiesAfterItConfirmedACopyAbortsNoShortSave(t *testing.T) {
+	runScenario(t, 0, func(s *scenario) {
+		_, peers, idle := s.getHosts()
+		previousID, abortCount := s.job.committed.Id, s.counts[gangpb.EventCheckpointAborted]
+		peers[0].store.slowUntil = s.now + 800*time.Millisecond
+		s.sendTask(s.job, "checkpoint", &gangpb.CheckpointRequest{Job: &gangpb.JobIncarnation{JobId: s.job.id, Incarnation: s.job.stored.Incarnation}})
+		s.runFor(300 * time.Millisecond)
+		s.crashHost(drawElement(&s.engine, idle), false, time.Minute)
+		s.runUntil("a commit", 10*time.Second, func() bool { return s.job.committed.Id > previousID })
+		if count := s.counts[gangpb.EventCheckpointAborted] - abortCount; count > 0 {
+			s.reportViolation("replicas: %d cuts were aborted, expected none", count)
+		}
+	})
+}

@@ -17,7 +17,7 @@ import (
 const (
 	// maxSaveRepetitionCount bounds those steps in one operation.
 	maxSaveRepetitionCount = 3
-	// minCheckedSaveTime is the duration from which a save is worth a question to the leader. A shorter one is repeated if its commit is refused.
+	// minCheckedSaveTime is the duration from which a save is worth a question to the leader. After a shorter one, a refused commit is.
 	minCheckedSaveTime = time.Second
 )
 
@@ -74,25 +74,41 @@ func (t *replicaTable) recordHolders(writer string) (entries []*replica) {
 	return entries
 }
 
-// completeSave follows the last answer to a Save step. Only the leader knows about the replica hosts that have no rank of the job.
+// listAnswers also returns the entries whose hosts have failed and, if doubtsIdleHosts, those whose hosts have no rank of the job.
+// Only the leader knows about the latter.
+func (c *Coordinator) listAnswers(table *replicaTable, doubtsIdleHosts bool) (answers results, doubtful []*replica) {
+	for _, writer := range slices.Sorted(maps.Keys(table.answers)) {
+		answers = append(answers, table.answers[writer])
+		for _, entry := range table.recordHolders(writer) {
+			if table.findLoss(entry.host) != nil || doubtsIdleHosts && c.hosts[entry.host] == nil {
+				doubtful = append(doubtful, entry)
+			}
+		}
+	}
+	return answers, doubtful
+}
+
+// completeSave follows the last answer to a Save step.
 func (c *Coordinator) completeSave(owner protocol, current *step) {
 	table := current.replicas
 	for index, host := range current.hosts {
 		table.answers[host] = current.results[index]
 	}
-	var answers results
-	isLong := c.now.Sub(current.startTime) >= minCheckedSaveTime
-	var doubtful []*replica
-	for _, writer := range slices.Sorted(maps.Keys(table.answers)) {
-		answers = append(answers, table.answers[writer])
-		for _, entry := range table.recordHolders(writer) {
-			if table.findLoss(entry.host) != nil || isLong && c.hosts[entry.host] == nil {
-				doubtful = append(doubtful, entry)
-			}
+	owner.getOperation().savedReplicas = table
+	answers, doubtful := c.listAnswers(table, c.now.Sub(current.startTime) >= minCheckedSaveTime)
+	c.replaceLostHolders(owner, table, doubtful, func() {
+		if failure := table.findLostHolder(answers); failure != nil {
+			c.abortForReplica(owner, table, failure)
+		} else {
+			owner.completeStep(c, answers)
 		}
-	}
+	})
+}
+
+// replaceLostHolders repeats the save for those of doubtful whose hosts the leader replaces. If there is none, it calls continueWithoutChange.
+func (c *Coordinator) replaceLostHolders(owner protocol, table *replicaTable, doubtful []*replica, continueWithoutChange func()) {
 	if len(doubtful) == 0 || table.repetitionCount >= maxSaveRepetitionCount {
-		c.repeatOrEndSave(owner, table, answers, nil)
+		continueWithoutChange()
 		return
 	}
 	request := c.newPlanRequest()
@@ -119,19 +135,21 @@ func (c *Coordinator) completeSave(owner protocol, current *step) {
 				entry.formerHosts, entry.host, writers = append(entry.formerHosts, entry.host), host, append(writers, entry.writer)
 			}
 		}
-		c.repeatOrEndSave(owner, table, answers, slices.Compact(slices.Sorted(slices.Values(writers))))
+		if len(writers) == 0 {
+			continueWithoutChange()
+		} else {
+			c.repeatSave(owner, table, slices.Compact(slices.Sorted(slices.Values(writers))))
+		}
 	})
 }
 
-// repeatOrEndSave ends the save with answers if writers is empty.
-func (c *Coordinator) repeatOrEndSave(owner protocol, table *replicaTable, answers results, writers []string) {
-	if len(writers) == 0 {
-		if failure := table.findLostHolder(answers); failure != nil {
-			c.abortForReplica(owner, table, failure)
-		} else {
-			owner.completeStep(c, answers)
-		}
-		return
+func (c *Coordinator) repeatSave(owner protocol, table *replicaTable, writers []string) {
+	// The commit may have been refused.
+	switch saving := owner.(type) {
+	case *cut:
+		saving.phase = cutSaving
+	case *outputSave:
+		saving.phase = cutSaving
 	}
 	save, hosts := proto.CloneOf(table.save), table.listHosts()
 	save.Plan = &gangpb.CheckpointPlan{RankReplicas: hosts[:len(hosts)-1], DirectoryReplica: hosts[len(hosts)-1], Addresses: map[string]*gangpb.HostAddress{}}

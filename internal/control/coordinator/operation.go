@@ -52,6 +52,8 @@ type operation struct {
 	isInvolved    map[string]bool
 	// step is nil unless hosts have yet to answer one.
 	step *step
+	// savedReplicas is that of the newest Save step that all hosts have answered, or nil.
+	savedReplicas *replicaTable
 	// reportUptimes dates the latest report of each host that the operation needs even if it has no rank:
 	// a migration's destinations and source, and the writers of a save. Their silence fails the operation.
 	reportUptimes map[string]time.Duration

@@ -77,11 +77,13 @@ func (c *Coordinator) handleStalledSave(save *step, overdueHosts []string) {
 	}
 }
 
-// handleCommitRefusal counts the refusal of a checkpoint as a failed save, not as ErrRefused, which the
+// handleCommitRefusal replaces the holders that have failed. Without any, it counts the refusal as a failed save, not as ErrRefused, which the
 // job would wait out: a delayed duplicate of a refused request may still commit, after which the leader
 // refuses every commit of this incarnation.
 func (c *Coordinator) handleCommitRefusal(owner protocol, refusal error) {
-	c.failOperation(owner, stepfailure.New(workerpb.Transient, refusal))
+	table := owner.getOperation().savedReplicas
+	_, doubtful := c.listAnswers(table, true)
+	c.replaceLostHolders(owner, table, doubtful, func() { c.failOperation(owner, stepfailure.New(workerpb.Transient, refusal)) })
 }
 
 func (c *Coordinator) getNextCheckpointID() uint64 {
