@@ -152,7 +152,7 @@ func (c *Core) replaceReplicas(j *job, request *gangpb.PlanCheckpointRequest) *g
 		if former := c.hostsByName[replacement.GetFormerHost()]; former != nil && !former.isAbsent() && former.name != writer {
 			selected = cluster.FindHost(former.name)
 		} else if replacement.GetFormerHost() == "" || !replacement.GetIsOptional() {
-			selected = cluster.SelectReplica(choice)
+			selected = c.selectReplacement(cluster, choice, replacement)
 		}
 		if selected != nil {
 			if plan.Replacements[position] = selected.Name; index >= 0 {
@@ -167,6 +167,20 @@ func (c *Core) replaceReplicas(j *job, request *gangpb.PlanCheckpointRequest) *g
 	}
 	plan.Addresses = c.collectAddresses(plan.Replacements)
 	return plan
+}
+
+// selectReplacement takes a host in the writer's rack only if no other rack has room, because the rack's failure would take both
+// copies. A copy that is merely slow never moves into that rack.
+func (c *Core) selectReplacement(cluster *scheduler.Cluster, choice scheduler.ReplicaRequest, replacement *gangpb.ReplicaReplacement) *scheduler.Host {
+	isInWritersRack := func(h *host) bool { return c.getRack(h.name) == choice.SourceRack }
+	elsewhere := choice
+	elsewhere.ExcludedHosts = slices.Concat(choice.ExcludedHosts, choice.AvoidHosts, c.listHostNames(isInWritersRack))
+	selected := cluster.SelectReplica(elsewhere)
+	isElsewhere := c.findHostName(replacement.GetExcludedHosts(), func(h *host) bool { return !isInWritersRack(h) }) != ""
+	if selected != nil || replacement.GetIsOptional() && isElsewhere {
+		return selected
+	}
+	return cluster.SelectReplica(choice)
 }
 
 func (c *Core) setReplicas(j *job, replicas []string) {

@@ -1,0 +1,34 @@
+package leader_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+func TestRedirectedCopyStaysOutOfItsWritersRack(t *testing.T) {
+	h := newRackHarness(t)
+	job := h.run(newSpec(1))
+	writer, otherRack := job.FindRankHost(0), h.names[:2]
+	if writer == otherRack[0] || writer == otherRack[1] {
+		otherRack = h.names[2:]
+	}
+	replace := func(isOptional bool, excludedHosts []string) string {
+		plan, err := h.core.PlanCheckpoint(job.GetCoordinator(), &gangpb.PlanCheckpointRequest{Job: getFence(job), SlowHosts: otherRack, Replacements: []*gangpb.ReplicaReplacement{
+			{Writer: writer, Rank: proto.Uint32(0), ExcludedHosts: excludedHosts, IsOptional: isOptional},
+		}})
+		h.check(err)
+		return plan.GetReplacements()[0]
+	}
+	if actual := replace(true, otherRack[1:]); actual != "" {
+		t.Errorf("a slow copy goes to %s, expected it to stay in the other rack", actual)
+	}
+	if actual := replace(false, otherRack[1:]); actual != otherRack[0] {
+		t.Errorf("a failed copy goes to %q, expected the slow host %s of the other rack", actual, otherRack[0])
+	}
+	if actual := replace(false, otherRack); actual == "" {
+		t.Error("a failed copy goes nowhere, expected a host of the writer's rack")
+	}
+}
