@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A stopping agent with jobs waits leaderAbsenceTimeout for a new leader, which covers an election.
+	// A stopping agent without jobs waits for no leader that has been silent for leaderAbsenceTimeout.
 	leaderAbsenceTimeout = 8 * time.Second
 	stopPollInterval     = 20 * time.Millisecond
 )
@@ -31,10 +31,9 @@ func (a *agent) handOverJobs(timeout time.Duration) {
 		a.config.Logger.Info("handing the host's jobs over before the stop", "timeout", timeout)
 	}
 	for startTime := time.Now(); !a.mayStop() && a.ctx.Err() == nil; time.Sleep(stopPollInterval) {
-		hasLeader := a.expectsLeader()
-		if !hasLeader || time.Since(startTime) >= timeout {
+		if !a.expectsLeader() || time.Since(startTime) >= timeout {
 			if a.stop.hasJobs.Load() {
-				a.config.Logger.Warn("stopping before the host's jobs are saved", "has_leader", hasLeader, "timeout", timeout)
+				a.config.Logger.Warn("stopping before the host's jobs are saved", "has_leader", a.stop.hasSession.Load(), "timeout", timeout)
 			}
 			return
 		}
@@ -46,10 +45,14 @@ func (a *agent) mayStop() bool {
 	return a.stop.isPermitted.Load() && (a.stop.hasJobs.Load() || a.zones.GetLoad().GetReservedCpusUsed() == 0)
 }
 
-// expectsLeader reports whether the wait for the leader's permission goes on. Without jobs, it is not worth an election.
+// expectsLeader reports whether the wait for the leader's permission goes on. A host with jobs waits for the managers' return,
+// because no checkpoint commits without them. Without jobs, the permission is not worth an election.
 func (a *agent) expectsLeader() bool {
 	isRecent := time.Since(a.getLeaderContactTime()) < leaderAbsenceTimeout
-	if a.stop.hasJobs.Load() || a.stop.isPermitted.Load() {
+	switch {
+	case a.stop.hasJobs.Load():
+		return true
+	case a.stop.isPermitted.Load():
 		return isRecent || a.stop.hasSession.Load()
 	}
 	return isRecent && a.stop.hasSession.Load()

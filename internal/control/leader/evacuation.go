@@ -13,8 +13,8 @@ import (
 // Jobs leave a quarantined host, and one whose agent stops, by the steps of a drain. Unlike a drain, neither can wait forever.
 
 const (
-	// maxStopAttemptCount failed moves and cuts of a job let the agent stop without saving it, once they have failed
-	// for minStopRetryTime. A short fault would otherwise use them up.
+	// maxStopAttemptCount failed moves and cuts of a batch job let the agent stop without saving it, once they have failed
+	// for minStopRetryTime. A short fault would otherwise use them up. Only the agent's timeout gives up an MPI job.
 	maxStopAttemptCount = 4
 	minStopRetryTime    = time.Minute
 )
@@ -114,7 +114,7 @@ func (c *Core) isStopBlocked(h *host) bool {
 	}
 	stayingCount := len(c.listHostNames(func(other *host) bool { return other.isLive() && !other.isStopping() }))
 	return slices.ContainsFunc(c.jobs, func(j *job) bool {
-		if !j.isPlaced() || j.GetSpec().IsPinned() || c.hasExhaustedEvacuation(j) {
+		if !j.isPlaced() || j.GetSpec().IsPinned() || j.isBatch() && c.hasExhaustedEvacuation(j) {
 			return false
 		}
 		// The last cut of a job on another stopping host may need this one for its second copies.

@@ -410,9 +410,10 @@ func TestOnlyMovesWithATimeoutAreUrgent(t *testing.T) {
 	}
 }
 
-func TestStopFallsBackFromAMoveToCutsAndThenGivesUp(t *testing.T) {
+func TestStopFallsBackFromAMoveToCutsUntilOneCommits(t *testing.T) {
 	h := newHarness(t, 5)
-	stopping := findPeerHost(h.run(newSpec(3)))
+	job := h.run(newSpec(3))
+	stopping := findPeerHost(job)
 	h.reportHealth(stopping, &gangpb.HostHealth{IsStopping: true})
 	call, _ := findRequest[*gangpb.MigrateRequest](h)
 	for range 4 {
@@ -421,9 +422,13 @@ func TestStopFallsBackFromAMoveToCutsAndThenGivesUp(t *testing.T) {
 		h.advance(2 * time.Second)
 		call, _ = findRequest[*gangpb.CheckpointRequest](h)
 	}
-	h.advance(50 * time.Second)
+	h.advance(9 * time.Minute)
 	h.expectStopPermission(stopping, false)
-	h.advance(3 * time.Second)
+	commit, err := h.buildCommit(job)
+	h.check(err)
+	commit.Continuation = gangpb.Continuation_CONTINUATION_RESTART
+	h.check(h.core.CommitCheckpoint(job.GetCoordinator(), commit))
+	h.advance(time.Second)
 	h.expectStopPermission(stopping, true)
 }
 
