@@ -33,6 +33,7 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/storage/joblog"
 	"github.com/gang-cluster/gang/internal/storage/pacing"
 	"github.com/gang-cluster/gang/internal/storage/store"
@@ -231,6 +232,11 @@ func (a *agent) openWorker() error {
 		if err := a.zones.ConfineAgent(); err != nil {
 			a.config.Logger.Info("the agent competes with ranks for CPU time", "error", err)
 		}
+		stopWatcher, err := fusedev.StartExitWatcher(a.config.DataDirectory)
+		if err != nil {
+			return err
+		}
+		a.onClose(stopWatcher)
 		staging, err := memory.NewPool(a.config.StagingMemoryBytes)
 		if err != nil {
 			return err
