@@ -40,7 +40,7 @@ func (j *job) newVolume(description *gangpb.Job) *volume {
 	return &volume{pinned: map[uint64]*workerpb.VolumeCopies{}, Volume: fsvolume.New(fsvolume.Config{
 		ScratchDirectory: filepath.Join(j.directory, "volume"),
 		Disk:             j.config.Store.GetDisk(),
-		AdmitWrite:       j.newDiskGuard(description.Spec),
+		AdmitWrite:       j.newVolumeGuard(description.Spec),
 		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
 		OnFatal:          j.recordFatalFailure,
 	})}

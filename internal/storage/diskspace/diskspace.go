@@ -2,12 +2,16 @@
 package diskspace
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/retry"
 )
 
 const (
@@ -20,6 +24,9 @@ const (
 	allowanceDivisor = 8
 	// The store leaves one such allowance, and at most maxHeadroomBytes.
 	maxHeadroomBytes = 256 << 20
+	// maxSaveWait is below the timeout of a pause, which a delayed write prolongs.
+	maxSaveWait      = 4 * time.Minute
+	savePollInterval = 100 * time.Millisecond
 )
 
 // ErrReserved is the ENOSPC of a guard, as opposed to that of a full disk.
@@ -47,20 +54,38 @@ type AdmitFunc = func(byteCount int, getUnsavedBytes func() uint64) error
 // NewGuard returns the AdmitFunc of one writer, which is safe for concurrent use. Its error wraps
 // ErrReserved. directory is on the disk that the writer uses.
 func NewGuard(directory string, class Class) AdmitFunc {
+	return NewWaitingGuard(context.Background(), directory, class, nil)
+}
+
+// NewWaitingGuard is NewGuard, but delays a write for up to maxSaveWait if only saves in progress have taken its space.
+// reclaimSpace, which may be nil, frees what it can and returns the bytes that their commits will free.
+func NewWaitingGuard(ctx context.Context, directory string, class Class, reclaimSpace func() (pendingBytes uint64)) AdmitFunc {
 	var writtenBytes atomic.Uint64
 	var growth growthMeter
 	return func(byteCount int, getUnsavedBytes func() uint64) error {
 		total := writtenBytes.Add(uint64(byteCount))
-		var status unix.Statfs_t
-		// If statfs fails, the write reports its own error.
-		if total%checkInterval >= uint64(byteCount) || unix.Statfs(directory, &status) != nil {
-			return nil //nolint:nilerr // See above.
+		if total%checkInterval >= uint64(byteCount) {
+			return nil
 		}
-		diskBytes, freeBytes, unsavedBytes := status.Blocks*uint64(status.Bsize), status.Bavail*uint64(status.Bsize), getUnsavedBytes()
-		if class == Input {
-			return class.checkUsage(diskBytes, freeBytes, total, unsavedBytes)
+		checkUsage := func(pendingBytes uint64) (mayFit bool, err error) {
+			var status unix.Statfs_t
+			if unix.Statfs(directory, &status) != nil {
+				return true, nil //nolint:nilerr // The write reports its own error.
+			}
+			diskBytes, freeBytes, unsavedBytes := status.Blocks*uint64(status.Bsize), status.Bavail*uint64(status.Bsize), getUnsavedBytes()
+			if class == Input {
+				return false, class.checkUsage(diskBytes, freeBytes, total, unsavedBytes)
+			}
+			return class.hasSpace(diskBytes, freeBytes+pendingBytes, unsavedBytes), growth.checkUsage(class, diskBytes, freeBytes, unsavedBytes)
 		}
-		return growth.checkUsage(class, diskBytes, freeBytes, unsavedBytes)
+		if _, err := checkUsage(0); err == nil || reclaimSpace == nil {
+			return err
+		}
+		for deadline := time.Now().Add(maxSaveWait); ; {
+			if mayFit, err := checkUsage(reclaimSpace()); err == nil || !mayFit || time.Now().After(deadline) || retry.Sleep(ctx, savePollInterval) != nil {
+				return err
+			}
+		}
 	}
 }
 

@@ -56,6 +56,7 @@ type job struct {
 	mu       sync.Mutex
 	closeErr error
 	floor    Generation
+	save     openSave
 	// abandonedBelow is the highest bound that ReleaseRange has had.
 	abandonedBelow Generation
 	// servedPins are the pins that other stores have requested, and that are in progress.
@@ -205,6 +206,9 @@ func (j *job) raiseFloor(floor Generation) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.cancelServedPinsLocked(func(generation Generation) bool { return generation.isBelow(floor) })
+	if isRaised {
+		j.save.storedBytes, j.save.releasedFloor = 0, floor
+	}
 	for _, l := range j.lineages {
 		l.dropProvisionalUpToLocked(floor)
 		// That cut has committed without this copy. A migration with a lower generation may still be streaming.

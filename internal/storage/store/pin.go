@@ -160,6 +160,7 @@ func (i *Image) pin(ctx context.Context, generation Generation, isProvisional bo
 	if err := l.job.checkGeneration(generation); err != nil {
 		return "", err
 	}
+	l.job.recordSaveRequest(generation)
 	own, err := i.Reopen()
 	if err != nil {
 		return "", err

@@ -198,6 +198,7 @@ func (l *lineage) recordWritten(run pageRun) {
 	if state := l.segments[run.segmentID]; state != nil && run.pageCount > 0 {
 		state.pageCount = max(state.pageCount, run.getEndPage())
 		l.present.addRun(run)
+		l.job.save.storedBytes += uint64(run.getLength())
 	}
 }
 

@@ -148,6 +148,7 @@ func (s *Store) servePut(request *storepb.Request, buffer *batchBuffer, data []b
 	}
 	defer l.release()
 	if put.StreamStartPage != nil {
+		l.job.recordSaveRequest(decodeGeneration(put.GetStreamGeneration()))
 		l.mu.Lock()
 		l.streams[address{runs[0].segmentID, put.GetStreamStartPage()}] = streamLease{time.Now(), decodeGeneration(put.GetStreamGeneration())}
 		l.streams.end(l.refusedRoot)

@@ -89,6 +89,7 @@ func (s *Store) NewWriter(ctx context.Context, jobID string, base *Image, option
 		leaves:      map[uint64]*leafChange{},
 	}
 	w.appender.generation, _ = ctx.Value(generationKey{}).(Generation)
+	ownBase.lineage.job.recordSaveRequest(w.appender.generation)
 	if options.StreamContext != nil {
 		w.appender.streamContext = WithSentCounter(w.appender.streamContext, getSentCounter(options.StreamContext))
 		context.AfterFunc(options.StreamContext, w.appender.stopStream)
