@@ -60,7 +60,7 @@ import (
 //	exit rank=N [code=N] [killed]
 //	checkpoint [suspend] | migrate rank=N to=HOST [urgent] | cancel [forced]
 //
-// OUTCOME is "lost", "refused", "stale", "miscounted", or "fail=KIND [faulty=HOST]". Requests that no
+// OUTCOME is "lost", "refused", "stale", "miscounted", or "fail=KIND [faulty=HOST] [avoided-disk]". Requests that no
 // operation waits for, such as Finish, are printed and then succeed at once.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -318,7 +318,9 @@ func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
 		case kind != "":
 			failureKind := workerpb.FailureKind(workerpb.FailureKind_value["FAILURE_KIND_"+strings.ToUpper(kind)])
 			faultyHost := cmp.Or(getArgument[string](t, data, "faulty"), request.Host)
-			reply.Message = &workerpb.Result{Failure: stepfailure.NewForHost(failureKind, faultyHost, errors.New(kind+" failure"))}
+			failure := stepfailure.NewForHost(failureKind, faultyHost, errors.New(kind+" failure"))
+			failure.IsDiskAvoided = data.HasArg("avoided-disk")
+			reply.Message = &workerpb.Result{Failure: failure}
 		default:
 			reply.Message = s.buildSuccess(request)
 			if result, isResult := reply.Message.(*workerpb.Result); isResult {

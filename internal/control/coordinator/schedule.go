@@ -197,7 +197,8 @@ func (c *Coordinator) lacksReplicaHost(cause error) bool {
 
 // restartIfHoldCannotEnd restarts a held job whose cuts keep failing.
 func (c *Coordinator) restartIfHoldCannotEnd(cause error) {
-	if !c.isHeld() || c.lacksReplicaHost(cause) {
+	// The leader restarts a job on a quarantined disk, once it could run elsewhere.
+	if !c.isHeld() || c.lacksReplicaHost(cause) || stepfailure.Classify(cause, workerpb.Transient).IsDiskAvoided {
 		return
 	}
 	if c.schedule.heldAbortCount++; c.schedule.heldAbortCount < maxHeldAbortCount {

@@ -21,6 +21,8 @@ const (
 	minTrialGain = 1.5
 	// redirectionPeriod is the least time from a trial that gained nothing to the image's next.
 	redirectionPeriod = time.Hour
+	// A copy yields to a migration on its replica host for 1/migrationWaitDivisor of the checkpoint interval.
+	migrationWaitDivisor = 8
 	// minTransferStall without a transferred byte shows a disk that hangs, and not one that syncs.
 	minTransferStall = 30 * time.Second
 )
@@ -130,12 +132,17 @@ func (c *Coordinator) estimateCopy(r *copyReview, entry *replica) (estimate copy
 	return estimate, estimate.bytesPerSecond > 0 && !r.step.replicas.isDirectory(entry)
 }
 
-// isTransferPreempted reports whether the copy waits for an outage to end, or yields to a migration.
+// isTransferPreempted reports whether the copy waits for an outage to end, or yields to a migration. Another replica host would
+// not be that migration's, so a copy waits for the present one only briefly.
 func (c *Coordinator) isTransferPreempted(entry *replica) bool {
-	isMoving := func(host string) bool {
-		return host == c.migration.source || slices.Contains(c.migration.destinations, host)
+	if c.isMigrationHost(entry.host) {
+		return c.isInOutage() || c.now.Sub(c.migration.startTime) < c.getInterval()/migrationWaitDivisor
 	}
-	return c.isInOutage() || c.migration != nil && (isMoving(entry.writer) || isMoving(entry.host))
+	return c.isInOutage() || c.isMigrationHost(entry.writer)
+}
+
+func (c *Coordinator) isMigrationHost(host string) bool {
+	return c.migration != nil && (host == c.migration.source || slices.Contains(c.migration.destinations, host))
 }
 
 func (r *copyReview) isLagging(entry *replica) bool {
@@ -282,9 +289,9 @@ func (c *Coordinator) endTrial(r *copyReview, entry *replica, estimate copyEstim
 	return nil
 }
 
-// recordSlowHost names host in the next request to the leader, unless it is known.
+// recordSlowHost names host in the next request to the leader, unless it is known or a migration explains it.
 func (c *Coordinator) recordSlowHost(table *replicaTable, host string) {
-	if !slices.Contains(table.slowHosts, host) {
+	if !slices.Contains(table.slowHosts, host) && !c.isMigrationHost(host) {
 		table.slowHosts, c.schedule.unreportedSlowHosts = append(table.slowHosts, host), append(c.schedule.unreportedSlowHosts, host)
 	}
 }
