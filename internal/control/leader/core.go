@@ -87,6 +87,7 @@ type Core struct {
 	removedSinceRestore map[string]bool
 	// foreignRecordHosts have records from restored managers that these have replaced again, and have not returned them yet.
 	foreignRecordHosts map[string]bool
+	undoneRestore      undoneRestore
 	random             *rand.ChaCha8
 
 	lastSession SessionID
@@ -120,6 +121,8 @@ type Core struct {
 // Config holds the settings of the manager that leads.
 type Config struct {
 	Name string
+	// Lineage is that of the stored records, as in gangpb.DiskRevisions.
+	Lineage string
 	// HasOtherManagers lets the leader resign when it hears few hosts.
 	HasOtherManagers bool
 	// FailureTimeout is the silence after which a host is suspected. Zero means liveness.DefaultTimeout.
@@ -142,6 +145,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		isRestorePending:     snapshot.GetIsRestorePending(),
 		removedSinceRestore:  map[string]bool{},
 		foreignRecordHosts:   map[string]bool{},
+		undoneRestore:        newUndoneRestore(config.Lineage, snapshot),
 		random:               rand.NewChaCha8(seed),
 		termClock:            termClock{now: now, clock: liveness.NewClock(now)},
 		hostSet:              hostSet{hostsByName: map[string]*host{}},

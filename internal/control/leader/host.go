@@ -163,6 +163,7 @@ func (c *Core) RemoveHost(name string) error {
 	c.forgetCopiesOn(name)
 	c.hosts = slices.DeleteFunc(c.hosts, func(other *host) bool { return other == h })
 	delete(c.hostsByName, name)
+	c.undoneRestore.forgetHost(name)
 	c.record(&statepb.Change{RemovedHost: name})
 	return nil
 }

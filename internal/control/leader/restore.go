@@ -178,7 +178,10 @@ func (c *Core) FinishRestore() {
 	}
 	c.isRestorePending = false
 	message := "the restore is finished; hosts delete what no job refers to"
-	if ids := c.listUnknownJobs(); len(ids) > 0 {
+	if ids := c.listUnknownJobs(); len(ids) > 0 && slices.ContainsFunc(c.hosts, (*host).isDown) {
+		// Without a removal on record, hosts keep the data for RemovalRetention, and a host that returns can add the job.
+		message = truncateText(fmt.Sprintf("%s, but for 7 days keep the jobs whose records may be on a host that is down: %s", message, strings.Join(ids, ", ")), maxReasonLength)
+	} else if len(ids) > 0 {
 		message = truncateText(fmt.Sprintf("%s, which includes the jobs %s", message, strings.Join(ids, ", ")), maxReasonLength)
 		for _, id := range ids {
 			c.recordRemoval(id, nil)

@@ -112,6 +112,9 @@ func (c *Core) keepQueued(j *job, reason string) {
 
 // findBlockingReason returns what, other than a lack of slots, keeps the job from starting, or "".
 func (c *Core) findBlockingReason(j *job) string {
+	if reason := c.undoneRestore.findWaitReason(j); reason != "" {
+		return reason
+	}
 	if reason := c.findUnreachableImage(j); reason != "" {
 		return reason
 	}

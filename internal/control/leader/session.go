@@ -60,6 +60,7 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 	if h.recordVersions == nil {
 		c.findForeignRecords(name, report.GetRecordVersions())
 	}
+	c.undoneRestore.observeHost(name, report.GetDiskRevisions())
 	c.lastSession++
 	h.disk.clearStoredBytes()
 	h.recordVersions, h.failedRecordVersions, h.connectedAt = map[string]uint64{}, map[string]uint64{}, c.uptime

@@ -197,6 +197,7 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
 	leaderConfig := leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout, EvictionTimeout: m.config.EvictionTimeout, PreemptingUsers: m.config.PreemptingUsers}
+	leaderConfig.Lineage, _ = term.GetInitialRevision()
 	leaderConfig.HasOtherManagers = m.hasOtherManagers()
 	leaderConfig.OutboundNetworks = m.config.OutboundNetworks
 	leaderConfig.AuthorityFingerprint = m.config.Credentials.GetAuthorityFingerprint()
