@@ -111,3 +111,18 @@ func TestReplayedRequeueAndSignalOutliveTheirJob(t *testing.T) {
 		}
 	}
 }
+
+func TestChildOfTheLoserOfAMkdirStartsOnceTheWinnerHasPublishedIt(t *testing.T) {
+	h := newHarness(t, 4)
+	winner, loser := h.run(newPublishingSpec()), h.run(newSlurmSpec())
+	h.expectClaim(winner, &gangpb.Claim{Key: 1, Sequence: 7}, true)
+	h.expectClaim(loser, &gangpb.Claim{Key: 1, Sequence: 2}, false)
+	child := h.submitChild(loser, newSlurmSpec())
+	h.commit(winner)
+	h.advance(time.Second)
+	h.expectJob(child, "queued", 0, "published a directory")
+	call, _ := h.expectDelivery(1, 0)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 7}})
+	h.advance(time.Second)
+	h.expectJob(child, "starting", 1, "")
+}

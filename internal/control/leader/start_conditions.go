@@ -14,6 +14,7 @@ const maxSlurmTextLength = 1024
 // startGate defers queued jobs for their begin times and for their groups, during one pass over the queue.
 type startGate struct {
 	*termClock
+	jobs *jobSet
 	// memberCounts has, by group, the members that have started and not ended, or have passed the gate.
 	memberCounts map[groupKey]uint32
 	// resumedCounts has the members that have started and are queued again. They pass before those that have never started.
@@ -57,7 +58,7 @@ func (l groupLimit) describe() string {
 }
 
 func (c *Core) newStartGate() startGate {
-	gate := startGate{termClock: &c.termClock, memberCounts: map[groupKey]uint32{}, resumedCounts: map[groupKey]uint32{}, isIncomplete: map[arrayKey]bool{}}
+	gate := startGate{termClock: &c.termClock, jobs: &c.jobSet, memberCounts: map[groupKey]uint32{}, resumedCounts: map[groupKey]uint32{}, isIncomplete: map[arrayKey]bool{}}
 	for _, j := range c.jobs {
 		if j.GetStartTime() != nil && !j.hasRunEnded() {
 			counts := gate.memberCounts
@@ -86,6 +87,9 @@ func (g startGate) checkJob(j *job) (gangpb.WaitCause, string) {
 	}
 	if key := j.getArrayKey(); g.isIncomplete[key] {
 		return gangpb.WaitCause_WAIT_CAUSE_DEPENDENCY, fmt.Sprintf("waiting until all tasks of array %d are submitted", key.jobNumber)
+	}
+	if parent := g.jobs.findSubmitter(j); parent != nil && !hasStarted && g.jobs.awaitsOtherJob(parent) {
+		return gangpb.WaitCause_WAIT_CAUSE_DEPENDENCY, "waiting until another job has published a directory that its submitter has seen"
 	}
 	for _, limit := range limits {
 		if count := g.memberCounts[limit.key]; count >= limit.count || !hasStarted && count+g.resumedCounts[limit.key] >= limit.count {
