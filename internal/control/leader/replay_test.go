@@ -88,6 +88,22 @@ func TestTasksOfAnArrayExpireTogether(t *testing.T) {
 	}
 }
 
+func TestCanceledTaskStaysWhileAnotherTaskDoes(t *testing.T) {
+	h := newHarness(t, 3)
+	first := h.run(newTaskSpec(newSpec(1), &gangpb.ArrayTask{}))
+	second, err := h.core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: newTaskSpec(newSpec(1), &gangpb.ArrayTask{JobNumber: first.GetNumber(), Index: 1})})
+	h.check(err)
+	h.check(h.core.CancelJob(admin, second.GetJob().GetId()))
+	h.commitOutput(first, success)
+	if h.displaceFinishedJobs(); h.countSummaries(first) != 2 {
+		t.Fatal("the canceled task has expired before the one with unfetched output")
+	}
+	h.confirmNewestOutput(first)
+	if h.displaceFinishedJobs(); h.countSummaries(first) != 0 {
+		t.Error("the array has not expired")
+	}
+}
+
 func TestCheckpointWithoutAHolderIsNotDisplaced(t *testing.T) {
 	h := newHarness(t, 3)
 	failed := h.commitOutput(h.run(newSpec(1)), failure)

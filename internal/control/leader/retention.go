@@ -131,9 +131,10 @@ func (c *Core) buildRetention(h *host, jobID string) *gangpb.Retention {
 }
 
 func (c *Core) expireRecords() {
-	c.expireJobs((*job).isBatch)
-	c.expireJobs(func(j *job) bool { return !j.isBatch() && j.keepsResumePoint() })
-	c.expireJobs(func(j *job) bool { return !j.isBatch() && !j.keepsResumePoint() })
+	c.expireJobs(slices.Concat(
+		c.listExpiredJobs((*job).isBatch),
+		c.listExpiredJobs(func(j *job) bool { return !j.isBatch() && j.keepsResumePoint() }),
+		c.listExpiredJobs(func(j *job) bool { return !j.isBatch() && !j.keepsResumePoint() })))
 	c.expireSharedInputs()
 	c.expireJoinTokens()
 	c.expireRemovals()
@@ -146,11 +147,10 @@ func (j *job) mayExpire() bool {
 	return j.GetState().IsFinal() && !j.GetHasUnfetchedOutput() && !j.IsDeliveryPending()
 }
 
-// expireJobs removes the finished jobs that include selects, in the order of their ends. A job must also have
-// been finished for an hour of this term to expire by age, so that a clock that is briefly wrong
-// deletes no output.
-func (c *Core) expireJobs(include func(*job) bool) {
-	// The tasks of an array expire together, as if they had ended with the last. A part of them would pass for the whole.
+// listExpiredJobs returns the finished jobs that include selects and that are due, in the order of their ends.
+// A job must also have been finished for an hour of this term to expire by age, so that a clock that is briefly wrong deletes no output.
+func (c *Core) listExpiredJobs(include func(*job) bool) []*job {
+	// The tasks of an array count as if they had ended with the last.
 	arrayEnds := c.findArrayEnds()
 	findLast := func(j *job) *job {
 		if j.getArrayTask() == nil {
@@ -190,6 +190,25 @@ func (c *Core) expireJobs(include func(*job) bool) {
 			expired = append(expired, j)
 		}
 	}
+	return expired
+}
+
+// expireJobs keeps each task that did not succeed for as long as another task of its array stays, because the rest
+// would pass for an array that succeeded. Tasks that succeeded may go first, so that one kept task does not keep 1,000 records.
+func (c *Core) expireJobs(expired []*job) {
+	if len(expired) == 0 {
+		return
+	}
+	remainingCounts := map[arrayKey]int{}
+	for _, j := range c.jobs {
+		remainingCounts[j.getArrayKey()]++
+	}
+	for _, j := range expired {
+		remainingCounts[j.getArrayKey()]--
+	}
+	expired = slices.DeleteFunc(expired, func(j *job) bool {
+		return j.getArrayTask() != nil && j.GetState() != stateSucceeded && remainingCounts[j.getArrayKey()] > 0
+	})
 	if len(expired) > 0 {
 		c.chains.dropMetDependencies(expired...)
 		c.retainSubmissionResults(expired...)
