@@ -264,3 +264,5 @@ An independent review (model-labelled) compared each changed or deleted test at 
 The remaining changes add tests, or follow a new name, field or signature in the tests of `zone`, `vm`, `memory`, `jobfs`, `pacing`, `leader` and `state`, the simulation and the reproducers' library.
 
 After that review, `TestQuietStepsLieOutsideSavesAndNoise` lost the first step from its exact list, because the benchmark no longer counts that step as quiet. Nobody else has reviewed this change.
+
+`TestTimeLimitFollowsTheCoordinatorsClock` required the stop right after a report that skipped the warning's lead time, which is [a bug](bug-leader-outage-skips-warning-time.md). It now reports each second, and a new test keeps that assertion for a job without a warning.

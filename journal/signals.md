@@ -28,5 +28,4 @@ The client's request ID is stored with the signal, so a retry after a failover o
 | At the running time at which it was accepted | Chosen. The leader estimates that time from the newest cut and the coordinator's progress |
 
 The running time omits pauses and the time lost to stragglers, so that a replay on quiet hosts does not overtake the signal. If the ranks
-still end first, an event says so. The warning cannot wait that long, because the time limit counts lost work too: its replay waits at most a
-tenth of its lead time.
+still end first, an event says so. The warning could not wait that long while the time limit counted lost work too. It [now does](bug-replayed-warning-kills-job.md).

@@ -58,6 +58,7 @@ func (o *outputSave) handleLeaderReply(c *Coordinator, reply Reply) {
 		c.finish(ErrEnding)
 	case reply.Err != nil:
 		c.endOperation(o, reply.Err)
+	case c.restartForLateSignals(reply.Message.(*gangpb.CheckpointPlan).Signals):
 	default:
 		o.capture(c, reply.Message.(*gangpb.CheckpointPlan))
 	}

@@ -23,13 +23,19 @@ const (
 	minSignalAdvance   = time.Second
 )
 
+// lateSignalMargin exceeds the error of the leader's estimate of a signal's running time.
+const lateSignalMargin = 2 * time.Second
+
 // SignalUpdate has the signals in the job's record.
 type SignalUpdate struct {
 	Signals []*gangpb.JobSignal
 }
 
 func (u SignalUpdate) applyTo(c *Coordinator) {
-	c.job.Signals = u.Signals
+	// Once the ranks have succeeded, the job keeps the signals that they could get.
+	if c.ending.result.GetState() != gangpb.JobState_JOB_STATE_SUCCEEDED {
+		c.job.Signals = u.Signals
+	}
 }
 
 // isSignalDue delays a signal of an earlier incarnation until the ranks are as far as they were then.
@@ -39,6 +45,9 @@ func (c *Coordinator) isSignalDue(signal *gangpb.JobSignal) bool {
 		return true
 	}
 	if limit := signal.MaxReplayDelay; limit != nil && c.now.Sub(c.schedule.startTime) >= limit.AsDuration() {
+		return true
+	}
+	if limit := signal.WarningTime; limit != nil && c.GetUnpausedTime() >= limit.AsDuration() {
 		return true
 	}
 	runTime := signal.RunTime.AsDuration()
@@ -53,7 +62,7 @@ func (c *Coordinator) isSignalDue(signal *gangpb.JobSignal) bool {
 
 // isUrgent reports whether signal warns of the job's end or ends it.
 func isUrgent(signal *gangpb.JobSignal) bool {
-	return signal.MaxReplayDelay != nil || slices.Contains([]syscall.Signal{syscall.SIGINT, syscall.SIGKILL, syscall.SIGTERM}, syscall.Signal(signal.Number))
+	return signal.IsTransient() || slices.Contains([]syscall.Signal{syscall.SIGINT, syscall.SIGKILL, syscall.SIGTERM}, syscall.Signal(signal.Number))
 }
 
 // listDueSignals keeps the order of the signals. A new one waits for the replay of earlier ones, unless it is
@@ -71,17 +80,47 @@ func (c *Coordinator) listDueSignals() []*gangpb.JobSignal {
 // repeatReplayForSignals restarts a job whose ranks have ended before a signal was due, if a further replay can
 // deliver it sooner. It reports whether it has.
 func (c *Coordinator) repeatReplayForSignals() bool {
-	missed := c.job.Signals[len(c.listDueSignals()):]
-	if len(missed) == 0 || c.ending.isPending() {
+	missed := omitWarnings(c.job.Signals[len(c.listDueSignals()):])
+	return len(missed) > 0 && !c.ending.isPending() &&
+		c.restartForSignal(fmt.Sprintf("the replay ended before signal %d was delivered again", missed[0].Number))
+}
+
+// restartForLateSignals takes the signals in the record of a job whose ranks have ended. It restarts the job if they succeeded
+// without one that the leader had confirmed while they ran, and reports whether it has.
+func (c *Coordinator) restartForLateSignals(recorded []*gangpb.JobSignal) bool {
+	if c.ending.result.GetState() != gangpb.JobState_JOB_STATE_SUCCEEDED || c.ending.stopRequest != nil {
 		return false
 	}
+	missed := slices.DeleteFunc(omitWarnings(recorded), func(signal *gangpb.JobSignal) bool {
+		return signal.Sequence <= gangpb.GetLastSequence(c.job.Signals) || signal.RunTime.AsDuration()+lateSignalMargin > c.ledger.GetRunTime()
+	})
+	if len(missed) == 0 {
+		return false
+	}
+	if c.job.Spec.RestartsAfterFault() && c.restartForSignal(fmt.Sprintf("the ranks ended while signal %d could not reach the coordinator", missed[0].Number)) {
+		return true
+	}
+	for _, signal := range missed {
+		c.emitMissedSignal(signal, "the ranks ended while signal %d could not reach the coordinator")
+	}
+	c.job.Signals = recorded
+	return false
+}
+
+// omitWarnings returns a copy of signals without the warnings of a time limit, which a run that ends before one does not need.
+func omitWarnings(signals []*gangpb.JobSignal) []*gangpb.JobSignal {
+	return slices.DeleteFunc(slices.Clone(signals), func(signal *gangpb.JobSignal) bool { return signal.WarningTime != nil })
+}
+
+// restartForSignal requests a replay that gets its signals before the running time at which this run has ended, if there can be one.
+func (c *Coordinator) restartForSignal(reason string) bool {
 	earliest, end := c.job.Checkpoint.GetTimeAccount().GetRunTime(), c.ledger.GetRunTime()
 	limit := max(end-max((end-earliest)/signalAdvanceRatio, minSignalAdvance), earliest)
 	if len(c.job.Checkpoint.GetRanks()) == 0 && limit < launchReplayMargin {
 		return false
 	}
 	c.endIncarnation(&gangpb.RequestRestartRequest{
-		Reason: fmt.Sprintf("the replay ended before signal %d was delivered again", missed[0].Number),
+		Reason: reason,
 		Cause:  &gangpb.Cause{Kind: gangpb.CauseSignalMissed, SignalRunTime: durationpb.New(limit)},
 	})
 	return true
@@ -103,13 +142,14 @@ func (c *Coordinator) hasKillSignal() bool {
 
 // reportMissedSignals runs when the ranks end, which they may do sooner in a replay than they would have at first.
 func (c *Coordinator) reportMissedSignals() {
-	for _, signal := range c.job.Signals[len(c.listDueSignals()):] {
-		c.emit(&gangpb.Event{
-			Type:    gangpb.EventSignalMissed,
-			Message: fmt.Sprintf("after the restart, the ranks ended before the running time at which signal %d was sent", signal.Number),
-			Numbers: map[string]float64{"signal": float64(signal.Number)},
-		})
+	for _, signal := range omitWarnings(c.job.Signals[len(c.listDueSignals()):]) {
+		c.emitMissedSignal(signal, "after the restart, the ranks ended before the running time at which signal %d was sent")
 	}
+}
+
+// emitMissedSignal takes a format with one verb, for the signal's number.
+func (c *Coordinator) emitMissedSignal(signal *gangpb.JobSignal, format string) {
+	c.emit(&gangpb.Event{Type: gangpb.EventSignalMissed, Message: fmt.Sprintf(format, signal.Number), Numbers: map[string]float64{"signal": float64(signal.Number)}})
 }
 
 // sendSignals sends the signals that are due to each host that lacks them. Hosts deliver a signal once to

@@ -70,6 +70,7 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		DirectoryReplica: replicas[len(replicas)-1],
 		Addresses:        addresses,
 		Substitutes:      substitutes,
+		Signals:          j.saved.GetJob().GetSignals(),
 		SlowHosts:        slices.DeleteFunc(c.listSlowHosts(), func(name string) bool { return addresses[name] == nil }),
 	}, nil
 }

@@ -39,7 +39,7 @@ func (c *Core) getRemainingTime(j *job) (remaining time.Duration, isLimited bool
 	if limit == nil {
 		return 0, false
 	}
-	return max(limit.AsDuration()-c.getRunTime(j), 0), true
+	return max(limit.AsDuration()+j.record.GetTimeLimitExtension().AsDuration()-c.getRunTime(j), 0), true
 }
 
 // recordRunTime takes a report of the coordinator's host. progress is nil until the coordinator has published one.
@@ -51,7 +51,19 @@ func (c *Core) recordRunTime(j *job, progress *gangpb.JobProgress) {
 	}
 	// The time limit or its warning may be due sooner than reconcile expects.
 	if j.runTime.value > estimate+maxProgressAge && j.GetSpec().GetTimeLimit() != nil {
+		c.preserveLeadTime(j, estimate)
 		c.requestReconcile()
+	}
+}
+
+// preserveLeadTime follows a period in which the job ran without reports, from the running time lastKnown. No warning could
+// reach it then, so the part of that period that falls in the warning's lead time extends the time limit.
+func (c *Core) preserveLeadTime(j *job, lastKnown time.Duration) {
+	warning, extension := j.GetSpec().GetWarningSignal(), j.record.GetTimeLimitExtension().AsDuration()
+	warningTime := j.GetSpec().GetTimeLimit().AsDuration() + extension - warning.GetLeadTime().AsDuration()
+	if unobserved := j.runTime.value - max(lastKnown, warningTime); warning != nil && unobserved > 0 && j.countsRunTime() {
+		j.record.TimeLimitExtension = durationpb.New(extension + unobserved)
+		c.saveJob(j)
 	}
 }
 

@@ -35,9 +35,42 @@ func TestTimeLimitFollowsTheCoordinatorsClock(t *testing.T) {
 	}
 	h.expectStopRequest(job, false)
 	h.expectEventCount(gangpb.EventTimeLimitWarning, 1)
+	for second := 5; second < 10; second++ {
+		h.expectStopRequest(job, false)
+		h.reportUnpausedTime(job, time.Duration(second)*time.Second)
+		h.advance(time.Second)
+	}
+	h.advance(100 * time.Millisecond)
+	h.expectStopRequest(job, true)
+}
+
+func TestReportBeyondTheTimeLimitStopsAJobWithoutAWarning(t *testing.T) {
+	h, spec := newHarness(t, 2), newSpec(2)
+	spec.TimeLimit = durationpb.New(10 * time.Second)
+	job := h.run(spec)
 	h.reportUnpausedTime(job, 10*time.Second)
 	h.advance(100 * time.Millisecond)
 	h.expectStopRequest(job, true)
+}
+
+func TestLeadTimePassesOnlyWhileTheJobIsReported(t *testing.T) {
+	for _, lastReported := range []time.Duration{time.Second, 14500 * time.Millisecond} {
+		h, spec := newHarness(t, 2), newSpec(2)
+		spec.TimeLimit, spec.WarningSignal = durationpb.New(25*time.Second), &gangpb.WarningSignal{Number: 10, LeadTime: durationpb.New(10 * time.Second)}
+		job := h.run(spec)
+		h.reportUnpausedTime(job, lastReported)
+		h.advance(time.Second)
+		for second := 40; second < 49; second++ {
+			h.reportUnpausedTime(job, time.Duration(second)*time.Second)
+			if h.advance(500 * time.Millisecond); second == 44 {
+				h.failOver()
+			}
+			h.expectSignals(job, 10)
+			h.expectStopRequest(job, false)
+		}
+		h.advance(10 * time.Second)
+		h.expectStopRequest(job, true)
+	}
 }
 
 func TestRollbackTurnsTheRunningTimeBack(t *testing.T) {

@@ -25,8 +25,6 @@ const (
 	maxSignalRequestIDLength = 64
 	// maxProgressAge is the usual upper bound on the age of a coordinator's progress report.
 	maxProgressAge = time.Second
-	// A replay of the warning may use up one part in warningReplayRatio of its lead time.
-	warningReplayRatio = 10
 )
 
 // SignalJob records a signal for a job that runs, and reports whether request is recorded. It is not while the job starts or restarts.
@@ -81,8 +79,8 @@ func (c *Core) estimateRankRunTime(j *job) time.Duration {
 	}
 	runTime := checkpoint.GetTimeAccount().GetRunTime() + max(sinceCut, 0)
 	if account := j.progress.GetTimeAccount(); account != nil {
-		// The ranks may have been held or frozen since the cut.
-		runTime = min(runTime, account.GetRunTime()+maxProgressAge)
+		// The ranks may have been held or frozen since the cut, and may have run on since the report.
+		runTime = min(runTime, account.GetRunTime()+max(c.uptime-j.progressAt, maxProgressAge))
 	}
 	return runTime
 }
@@ -103,10 +101,10 @@ func (j *job) pruneSignals() {
 	}
 	dropsAll := j.GetState() == stateSucceeded || j.GetCause().GetKind() == gangpb.CauseRankFailed
 	j.Signals = slices.DeleteFunc(j.Signals, func(signal *gangpb.JobSignal) bool {
-		if signal.GetMaxReplayDelay() != nil && signal.GetNumber() == j.GetSpec().GetWarningSignal().GetNumber() {
+		if signal.IsTransient() && signal.GetNumber() == j.GetSpec().GetWarningSignal().GetNumber() {
 			j.record.IsWarned = false
 		}
-		return dropsAll || signal.GetMaxReplayDelay() != nil
+		return dropsAll || signal.IsTransient()
 	})
 }
 
@@ -129,7 +127,7 @@ func (c *Core) sendWarnings() {
 			c.saveJob(j)
 			continue
 		}
-		c.appendSignal(j, warning.GetNumber(), warning.GetTarget()).MaxReplayDelay = durationpb.New(leadTime / warningReplayRatio)
+		c.appendSignal(j, warning.GetNumber(), warning.GetTarget()).WarningTime = durationpb.New(c.getRunTime(j))
 		c.saveJob(j, &gangpb.Event{
 			Type:    gangpb.EventTimeLimitWarning,
 			Message: fmt.Sprintf("job %s gets signal %d, %v before its time limit", j.GetId(), warning.GetNumber(), remaining.Round(time.Second)),

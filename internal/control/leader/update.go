@@ -60,7 +60,7 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 		return err
 	}
 	if !proto.Equal(spec.GetTimeLimit(), j.GetSpec().GetTimeLimit()) {
-		j.record.IsWarned = false
+		j.record.IsWarned, j.record.TimeLimitExtension = false, nil
 	}
 	j.Spec, j.record.HasAdminPriority = spec, hasAdminPriority
 	if isResumed {

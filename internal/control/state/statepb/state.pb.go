@@ -608,7 +608,9 @@ type JobRecord struct {
 	IsWarned bool `protobuf:"varint,52,opt,name=is_warned,json=isWarned" json:"is_warned,omitempty"`
 	// The time limit for which is_warned was set.
 	WarnedTimeLimit *durationpb.Duration `protobuf:"bytes,53,opt,name=warned_time_limit,json=warnedTimeLimit" json:"warned_time_limit,omitempty"`
-	StepHistory     *gangpb.StepHistory  `protobuf:"bytes,90,opt,name=step_history,json=stepHistory" json:"step_history,omitempty"`
+	// The running time that is added to the present time limit, because no warning could reach the job in it.
+	TimeLimitExtension *durationpb.Duration `protobuf:"bytes,54,opt,name=time_limit_extension,json=timeLimitExtension" json:"time_limit_extension,omitempty"`
+	StepHistory        *gangpb.StepHistory  `protobuf:"bytes,90,opt,name=step_history,json=stepHistory" json:"step_history,omitempty"`
 	// An administrator submitted the job or last set its priority, so it may preempt the jobs of any user.
 	HasAdminPriority bool `protobuf:"varint,120,opt,name=has_admin_priority,json=hasAdminPriority" json:"has_admin_priority,omitempty"`
 	// The newest cut that is known to be aborted. No generation up to it commits.
@@ -808,6 +810,13 @@ func (x *JobRecord) GetIsWarned() bool {
 func (x *JobRecord) GetWarnedTimeLimit() *durationpb.Duration {
 	if x != nil {
 		return x.WarnedTimeLimit
+	}
+	return nil
+}
+
+func (x *JobRecord) GetTimeLimitExtension() *durationpb.Duration {
+	if x != nil {
+		return x.TimeLimitExtension
 	}
 	return nil
 }
@@ -1470,7 +1479,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
 	"quarantine\x127\n" +
-	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xd8\x0e\n" +
+	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xa5\x0f\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1493,7 +1502,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\x12,\n" +
 	"\x12signal_request_ids\x183 \x03(\tR\x10signalRequestIds\x12\x1b\n" +
 	"\tis_warned\x184 \x01(\bR\bisWarned\x12E\n" +
-	"\x11warned_time_limit\x185 \x01(\v2\x19.google.protobuf.DurationR\x0fwarnedTimeLimit\x127\n" +
+	"\x11warned_time_limit\x185 \x01(\v2\x19.google.protobuf.DurationR\x0fwarnedTimeLimit\x12K\n" +
+	"\x14time_limit_extension\x186 \x01(\v2\x19.google.protobuf.DurationR\x12timeLimitExtension\x127\n" +
 	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x12,\n" +
 	"\x12has_admin_priority\x18x \x01(\bR\x10hasAdminPriority\x12C\n" +
 	"\x12aborted_generation\x18\x8c\x01 \x01(\v2\x13.gang.v1.GenerationR\x11abortedGeneration\x122\n" +
@@ -1630,25 +1640,26 @@ var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	22, // 26: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
 	16, // 27: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
 	22, // 28: gang.state.v1.JobRecord.warned_time_limit:type_name -> google.protobuf.Duration
-	23, // 29: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
-	24, // 30: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
-	10, // 31: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
-	16, // 32: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
-	24, // 33: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
-	8,  // 34: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
-	7,  // 35: gang.state.v1.JobRecord.submission_results:type_name -> gang.state.v1.SubmissionResult
-	6,  // 36: gang.state.v1.JobRecord.claims:type_name -> gang.state.v1.SavedClaim
-	16, // 37: gang.state.v1.SavedClaim.requeue_time:type_name -> google.protobuf.Timestamp
-	25, // 38: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
-	26, // 39: gang.state.v1.SubmissionResult.cause:type_name -> gang.v1.CauseKind
-	27, // 40: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
-	8,  // 41: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
-	16, // 42: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	22, // 29: gang.state.v1.JobRecord.time_limit_extension:type_name -> google.protobuf.Duration
+	23, // 30: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
+	24, // 31: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
+	10, // 32: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
+	16, // 33: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
+	24, // 34: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
+	8,  // 35: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
+	7,  // 36: gang.state.v1.JobRecord.submission_results:type_name -> gang.state.v1.SubmissionResult
+	6,  // 37: gang.state.v1.JobRecord.claims:type_name -> gang.state.v1.SavedClaim
+	16, // 38: gang.state.v1.SavedClaim.requeue_time:type_name -> google.protobuf.Timestamp
+	25, // 39: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
+	26, // 40: gang.state.v1.SubmissionResult.cause:type_name -> gang.v1.CauseKind
+	27, // 41: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	8,  // 42: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	16, // 43: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
