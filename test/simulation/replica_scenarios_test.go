@@ -142,12 +142,21 @@ func TestNoCommitNamesAHostThatDiedAfterItConfirmedACopy(t *testing.T) {
 
 func TestHostThatDiesAfterItConfirmedACopyAbortsNoShortSave(t *testing.T) {
 	runScenario(t, 0, func(s *scenario) {
-		_, peers, idle := s.getHosts()
+		_, _, idle := s.getHosts()
 		previousID, abortCount := s.job.committed.Id, s.counts[gangpb.EventCheckpointAborted]
-		peers[0].store.slowUntil = s.now + 800*time.Millisecond
+		for _, h := range s.hosts {
+			h.bytesPerSecond = 2 * rankBytes
+		}
+		s.job.imageBytes, s.job.changedBytes = rankBytes, rankBytes
+		index := slices.IndexFunc(s.job.committed.Ranks, func(saved *gangpb.SavedImage) bool {
+			return slices.Contains(idle, s.hostsByName[saved.Holders[1].Host])
+		})
+		replica := s.hostsByName[s.job.committed.Ranks[index].Holders[1].Host]
+		// Its copy takes 0.1 s or less, and the others 0.5 s.
+		replica.receivedBytesPerSecond, s.hostsByName[s.job.stored.Ranks[index].Host].bytesPerSecond = 20*rankBytes, 20*rankBytes
 		s.sendTask(s.job, "checkpoint", &gangpb.CheckpointRequest{Job: &gangpb.JobIncarnation{JobId: s.job.id, Incarnation: s.job.stored.Incarnation}})
 		s.runFor(300 * time.Millisecond)
-		s.crashHost(drawElement(&s.engine, idle), false, time.Minute)
+		s.crashHost(replica, false, time.Minute)
 		s.runUntil("a commit", 10*time.Second, func() bool { return s.job.committed.Id > previousID })
 		if count := s.counts[gangpb.EventCheckpointAborted] - abortCount; count > 0 {
 			s.reportViolation("replicas: %d cuts were aborted, expected none", count)
