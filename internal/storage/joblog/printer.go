@@ -244,7 +244,8 @@ func (p *Printer) newRevisionReporter(key streamKey) func(lines []byte) {
 }
 
 func (p *Printer) printNewData(key streamKey, data []byte) error {
-	data, hasDiverged := p.streams[key].skipReplayed(data, p.newRevisionReporter(key))
+	reportRevision := p.newRevisionReporter(key)
+	data, hasDiverged := p.streams[key].skipReplayed(data, reportRevision)
 	return p.printData(key, data, hasDiverged)
 }
 
