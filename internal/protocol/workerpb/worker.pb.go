@@ -2556,8 +2556,10 @@ type Report struct {
 	PendingCopies []*PendingCopy `protobuf:"bytes,390,rep,name=pending_copies,json=pendingCopies" json:"pending_copies,omitempty"`
 	// Another host of the job has answered no probe for a while, though perhaps for less than the failure timeout.
 	HasSilentLink bool `protobuf:"varint,490,opt,name=has_silent_link,json=hasSilentLink" json:"has_silent_link,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From the coordinator's host: a job call or an outbound message has waited for the cluster for a second or more.
+	HasDelayedCall bool `protobuf:"varint,491,opt,name=has_delayed_call,json=hasDelayedCall" json:"has_delayed_call,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -2684,6 +2686,13 @@ func (x *Report) GetPendingCopies() []*PendingCopy {
 func (x *Report) GetHasSilentLink() bool {
 	if x != nil {
 		return x.HasSilentLink
+	}
+	return false
+}
+
+func (x *Report) GetHasDelayedCall() bool {
+	if x != nil {
+		return x.HasDelayedCall
 	}
 	return false
 }
@@ -3396,7 +3405,7 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\breporter\x18\x06 \x01(\tR\breporter\x121\n" +
 	"\x15is_replica_disk_fault\x18\x14 \x01(\bR\x12isReplicaDiskFault\x12&\n" +
 	"\x0fis_disk_avoided\x18\x15 \x01(\bR\risDiskAvoided\x12$\n" +
-	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xce\x05\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xf9\x05\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
@@ -3412,7 +3421,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x12publication_demand\x18\x82\x06 \x01(\x0e2!.gang.worker.v1.PublicationDemandR\x11publicationDemand\x12%\n" +
 	"\x0eis_output_held\x18\x83\x06 \x01(\bR\fisOutputHeld\x12C\n" +
 	"\x0epending_copies\x18\x86\x03 \x03(\v2\x1b.gang.worker.v1.PendingCopyR\rpendingCopies\x12'\n" +
-	"\x0fhas_silent_link\x18\xea\x03 \x01(\bR\rhasSilentLink\"\x86\x02\n" +
+	"\x0fhas_silent_link\x18\xea\x03 \x01(\bR\rhasSilentLink\x12)\n" +
+	"\x10has_delayed_call\x18\xeb\x03 \x01(\bR\x0ehasDelayedCall\"\x86\x02\n" +
 	"\vPendingCopy\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
