@@ -938,7 +938,9 @@ type Dependency struct {
 	Subdirectory string              `protobuf:"bytes,2,opt,name=subdirectory" json:"subdirectory,omitempty"`
 	Condition    DependencyCondition `protobuf:"varint,3,opt,name=condition,enum=gang.v1.DependencyCondition" json:"condition,omitempty"`
 	// Its output is not laid over the input. The condition holds only once a host has written that output.
-	IsOrderOnly   bool `protobuf:"varint,4,opt,name=is_order_only,json=isOrderOnly" json:"is_order_only,omitempty"`
+	IsOrderOnly bool `protobuf:"varint,4,opt,name=is_order_only,json=isOrderOnly" json:"is_order_only,omitempty"`
+	// Set by the leader: the job's output had been written at the submission.
+	WasWritten    bool `protobuf:"varint,1400,opt,name=was_written,json=wasWritten" json:"was_written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,6 +999,13 @@ func (x *Dependency) GetCondition() DependencyCondition {
 func (x *Dependency) GetIsOrderOnly() bool {
 	if x != nil {
 		return x.IsOrderOnly
+	}
+	return false
+}
+
+func (x *Dependency) GetWasWritten() bool {
+	if x != nil {
+		return x.WasWritten
 	}
 	return false
 }
@@ -3259,13 +3268,16 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12%\n" +
 	"\x0esymlink_target\x18\x02 \x01(\tR\rsymlinkTarget\"(\n" +
 	"\x0eDirectoryLinks\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"\xa2\x01\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"\xc4\x01\n" +
 	"\n" +
 	"Dependency\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\"\n" +
 	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\x12:\n" +
 	"\tcondition\x18\x03 \x01(\x0e2\x1c.gang.v1.DependencyConditionR\tcondition\x12\"\n" +
-	"\ris_order_only\x18\x04 \x01(\bR\visOrderOnly\"\xef\x03\n" +
+	"\ris_order_only\x18\x04 \x01(\bR\visOrderOnly\x12 \n" +
+	"\vwas_written\x18\xf8\n" +
+	" \x01(\bR\n" +
+	"wasWritten\"\xef\x03\n" +
 	"\vPublication\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\x04R\fcheckpointId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

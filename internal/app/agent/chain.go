@@ -40,7 +40,8 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 		overlays[index] = chains.Overlay{
 			ReadImage: readImage, Subdirectory: job.Spec.After[index].Subdirectory,
 			WorkingDirectory: path.Clean(earlier.Spec.GetWorkingDirectory()), OutputDirectory: earlier.Spec.GetOutputDirectory(),
-			IsWritten: !earlier.HasUnfetchedOutput, PrecedesUpload: !earlier.HasUnfetchedOutput && earlier.Checkpoint.GetCutTime().AsTime().Before(job.SubmitTime.AsTime()),
+			IsWritten:      !earlier.HasUnfetchedOutput,
+			PrecedesUpload: job.Spec.After[index].WasWritten && !earlier.HasUnfetchedOutput && earlier.Checkpoint.GetCutTime().AsTime().Before(job.SubmitTime.AsTime()),
 		}
 	}
 	options := chains.OverlayOptions{KeepsOriginals: job.Spec.Ensemble != nil, WorkingDirectory: path.Clean(job.Spec.WorkingDirectory), Roots: delivery.ListRoots(job.Spec)}

@@ -80,7 +80,7 @@ func (s *jobSet) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) 
 				j = s.findNewestRun(j)
 			}
 			dependency := &gangpb.Dependency{Job: j.GetId(), Condition: requested.GetCondition(), IsOrderOnly: requested.GetIsOrderOnly()}
-			if isEnsemble {
+			if dependency.WasWritten = !dependency.GetIsOrderOnly() && j.GetState().IsFinal() && !j.IsOutputUnwritten(); isEnsemble {
 				dependency.Subdirectory = j.GetSpec().GetName()
 			}
 			resolved = append(resolved, dependency)

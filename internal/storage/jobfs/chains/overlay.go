@@ -32,7 +32,7 @@ type Overlay struct {
 	WorkingDirectory, OutputDirectory string
 	// IsWritten means that the job's output is at its true paths. The new job then finds it in its live bases, with any later change.
 	IsWritten bool
-	// PrecedesUpload means that the job had also ended before the new one's submission. A file like one of its former outputs is then the user's.
+	// PrecedesUpload means that it was already at the new one's submission. A file like one of its former outputs is then the user's.
 	PrecedesUpload bool
 }
 
