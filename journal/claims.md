@@ -67,7 +67,7 @@ An independent test (model-labelled) found these within 20 minutes. Most have a 
 
 ## The third test
 
-It found nine bugs in 25 minutes. Three were regressions from 2566f39d: a replay [hid an old directory](bug-replay-keeps-files-of-removed-directory.md) and [kept a claim](bug-replayed-lock-directory-is-never-released.md), and [a second lock gave a false conflict](bug-second-lock-causes-false-conflict.md).
+It found 13 bugs in 35 minutes. Four were regressions from 2566f39d: [a nested job lacked a directory](bug-nested-job-lacks-lost-directory.md), a replay [hid an old directory](bug-replay-keeps-files-of-removed-directory.md) and [kept a claim](bug-replayed-lock-directory-is-never-released.md), and [a second lock gave a false conflict](bug-second-lock-causes-false-conflict.md).
 In the others a claim was missing or insufficient, where 2566f39d has none and is wrong too. Removing the claims for locks would therefore fix at most one, and lose the updates that they protect, so they stay.
 
 ## Without a leader

@@ -88,11 +88,13 @@ A later run with all operations failed in 10 of 150 seeds, and the first fixes u
 With `redeliver` and `resume-unseen`, which are now on, 120 seeds pass. With `hard-link`, an unfinished run of 100 seeds still had two failures. A rename separates a file from the links that the tree lacks, and
 a resume failed for a missing original. The user's consumer now separates the links that it moves out of the base, which is the known `outside-hard-link-stays-old`.
 
-The writer [now links it](bug-renamed-hard-link-is-separated.md), and all operations are on. The first 640 seeds found these:
+The writer [now links it](bug-renamed-hard-link-is-separated.md), and all operations are on. The first 1,000 seeds found these:
 
 | Fault | Fix |
 |---|---|
 | A renamed file keeps its inode in the base, so the next lookup led back to the superseded copy | A published copy is joined to no further name |
 | A resume missed the original of a file that the job had published and imported again | The job's mark on a superseded version does not count |
 | A write brought back a hard link that the host had removed since its last lookup | An import examines all known names |
+| After the host had replaced one of two hard links, a cached name led to the other | The server recalls the directory's lease |
+| The rename of a directory kept the other names of its files for the job | They get its sequence |
 | A file with the size and time of a superseded one outlived its removal | The listing says that the job has removed such a version |

@@ -21,6 +21,8 @@ const (
 	maxSavedClaimCount = 64
 	// maxClaimCount bounds the memory of the claims. Above it, a claim is granted without being recorded.
 	maxClaimCount = 1 << 20
+	// maxListedClaimCount keeps the list of a job's claims within one message.
+	maxListedClaimCount = 1 << 16
 	// minSweptClaimCount spares a small table any sweep.
 	minSweptClaimCount = 1 << 10
 	// unplacedLockTimeout is how long a job that waits for hosts keeps its locks. Those who wait for them may have its slots.
@@ -46,7 +48,9 @@ type claim struct {
 // claimTable may have claims that have ended. The zero value has not been loaded from the records.
 type claimTable struct {
 	byKey map[claimKey]*claim
-	// sweptCount is the size of both maps after their last sweep.
+	// byHolder has the keys that each job has been granted.
+	byHolder map[*job]map[uint64]bool
+	// sweptCount is the size of byKey and lostNames after their last sweep.
 	sweptCount int
 	// lostNames has, for each job, the newest claim of a name that each other job has won from it.
 	lostNames map[*job]map[*job]*claim
@@ -62,16 +66,23 @@ func (s *jobSet) isClaimLive(j *job, saved *statepb.SavedClaim) bool {
 // loadClaims returns the table, which shares the saved claims with the records.
 func (s *jobSet) loadClaims() map[claimKey]*claim {
 	if s.claims.byKey == nil {
-		s.claims.byKey = map[claimKey]*claim{}
+		s.claims.byKey, s.claims.byHolder = map[claimKey]*claim{}, map[*job]map[uint64]bool{}
 		for _, holder := range s.jobs {
 			for _, saved := range holder.record.GetClaims() {
 				if s.isClaimLive(holder, saved) {
-					s.claims.byKey[claimKey{holder.GetOwner().GetName(), saved.GetKey()}] = &claim{SavedClaim: saved, holder: holder}
+					s.claims.addClaim(&claim{SavedClaim: saved, holder: holder})
 				}
 			}
 		}
 	}
 	return s.claims.byKey
+}
+
+func (t *claimTable) addClaim(added *claim) {
+	if t.byHolder[added.holder] == nil {
+		t.byHolder[added.holder] = map[uint64]bool{}
+	}
+	t.byKey[claimKey{added.holder.GetOwner().GetName(), added.GetKey()}], t.byHolder[added.holder][added.GetKey()] = added, true
 }
 
 // extendRenameClaims precedes the recording of a publication, which may have left the old names of renamed files.
@@ -142,12 +153,14 @@ func (c *Core) answerClaimCall(j *job, call *gangpb.JobCall) *gangpb.ClaimResult
 
 func (c *Core) describeOwnClaims(j *job) *gangpb.ClaimResult {
 	result := &gangpb.ClaimResult{}
-	for _, saved := range j.record.GetClaims() {
-		switch found := c.findClaim(j, saved.GetKey()); {
+	c.loadClaims()
+	for _, key := range slices.Sorted(maps.Keys(c.claims.byHolder[j])) {
+		switch found := c.findClaim(j, key); {
 		case found == nil || found.holder != j:
-		case found.GetLockIncarnation() == 0:
+			delete(c.claims.byHolder[j], key)
+		case found.GetLockIncarnation() == 0 && len(result.OwnClaims) < maxListedClaimCount:
 			result.OwnClaims = append(result.OwnClaims, &gangpb.Claim{Key: found.GetKey(), Sequence: found.GetSequence(), FollowsRemoval: found.GetFollowsRemoval()})
-		case found.isContended:
+		case found.GetLockIncarnation() != 0 && found.isContended:
 			result.IsContended = true
 		}
 	}
@@ -194,12 +207,18 @@ func (c *Core) requestClaim(j *job, request *gangpb.Claim) *gangpb.ClaimResult {
 func (c *Core) storeClaim(granted *claim) {
 	j, table := granted.holder, &c.claims
 	if len(table.byKey)+len(table.lostNames) >= max(minSweptClaimCount, 2*table.sweptCount) {
-		maps.DeleteFunc(table.byKey, func(_ claimKey, other *claim) bool { return !c.isClaimLive(other.holder, other.SavedClaim) })
+		claims := table.byKey
+		table.byKey, table.byHolder = map[claimKey]*claim{}, map[*job]map[uint64]bool{}
+		for _, other := range claims {
+			if c.isClaimLive(other.holder, other.SavedClaim) {
+				table.addClaim(other)
+			}
+		}
 		maps.DeleteFunc(table.lostNames, func(loser *job, _ map[*job]*claim) bool { return !c.awaitsOtherJob(loser) })
 		table.sweptCount = len(table.byKey) + len(table.lostNames)
 	}
 	if key := (claimKey{j.GetOwner().GetName(), granted.GetKey()}); len(table.byKey) < maxClaimCount || table.byKey[key] != nil {
-		table.byKey[key] = granted
+		table.addClaim(granted)
 	}
 	j.record.Claims = slices.DeleteFunc(j.record.Claims, func(saved *statepb.SavedClaim) bool {
 		return saved.GetKey() == granted.GetKey() || !c.isClaimLive(j, saved)

@@ -119,3 +119,16 @@ func TestReplayLowersTheSequenceOfAClaim(t *testing.T) {
 	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 7}})
 	h.expectClaim(waiter, &gangpb.Claim{Key: 1, Sequence: 1}, true)
 }
+
+func TestJobLearnsOfMoreClaimsThanItsRecordKeeps(t *testing.T) {
+	h := newHarness(t, 3)
+	holder := h.run(newPublishingSpec())
+	for key := range uint64(100) {
+		h.expectClaim(holder, &gangpb.Claim{Key: key, Sequence: 1 + key}, true)
+	}
+	call := &gangpb.JobCall{Kind: &gangpb.JobCall_QueryClaims{QueryClaims: &gangpb.ClaimQuery{}}}
+	result, err := h.core.CallForJob(holder.GetCoordinator(), &gangpb.CallForJobRequest{Job: getFence(holder), Call: call})
+	if h.check(err); len(result.GetClaim().GetOwnClaims()) != 100 {
+		t.Errorf("the job learns of %d claims, expected 100", len(result.GetClaim().GetOwnClaims()))
+	}
+}

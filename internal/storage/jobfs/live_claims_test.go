@@ -487,3 +487,42 @@ func TestClaimThatTheReplayDoesNotRepeatEndsAfterATimeout(t *testing.T) {
 	other.waitForCaches()
 	other.mount.RunScript(t, "mkdir lock")
 }
+
+func TestLocksOfTwoVersionsOfOnePathExcludeEachOther(t *testing.T) {
+	for _, isPublished := range []bool{false, true} {
+		m := startSharedModel(t, 0, "touch -d @1000 lock")
+		j := m.jobs[0]
+		if isPublished {
+			j.mount.WriteText("lock", "owner")
+			m.publish(j, false)
+		}
+		older := j.mount.open("lock", unix.O_RDONLY)
+		RunOnHost(m.base, "touch new; mv new lock")
+		newer := j.mount.open("lock", unix.O_RDONLY)
+		Check(unix.Flock(newer, unix.LOCK_EX))
+		ExpectEqual(t, "the attempt through the older descriptor", unix.Flock(older, unix.LOCK_EX|unix.LOCK_NB), error(unix.EAGAIN))
+		results := make(chan error)
+		go func() { results <- unix.Flock(older, unix.LOCK_EX) }()
+		Check(errors.Join(unix.Flock(newer, unix.LOCK_UN), <-results))
+		ExpectEqual(t, "the attempt through the newer descriptor", unix.Flock(newer, unix.LOCK_SH|unix.LOCK_NB), error(unix.EAGAIN))
+		Check(errors.Join(unix.Close(older), unix.Close(newer)))
+	}
+}
+
+func TestSecondConnectionLeavesTheFirstNoOutdatedDatabase(t *testing.T) {
+	m := startSharedModel(t, 0, "printf old | tee used >unused")
+	j := m.jobs[0]
+	setLock := func(descriptor int, kind int16) error {
+		return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: sqlitePendingByte, Len: 1})
+	}
+	used, unused := j.mount.open("used", unix.O_RDWR), j.mount.open("unused", unix.O_RDWR)
+	Check(errors.Join(setLock(used, unix.F_RDLCK), setLock(used, unix.F_UNLCK)))
+	RunOnHost(m.base, "for name in used unused; do printf new >next; mv next $name; done")
+	descriptors := []int{used, unused, j.mount.open("used", unix.O_RDWR), j.mount.open("unused", unix.O_RDWR)}
+	ExpectEqual(t, "the inode of the second descriptor", getInodeNumber(descriptors[2]), getInodeNumber(used))
+	ExpectEqual(t, "the contents", string(Must(readDescriptor(used))), "new")
+	ExpectEqual(t, "the first transaction of a connection that the job has never used", setLock(unused, unix.F_RDLCK), error(unix.EIO))
+	for _, descriptor := range descriptors {
+		Check(unix.Close(descriptor))
+	}
+}

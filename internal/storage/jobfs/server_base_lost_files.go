@@ -32,7 +32,7 @@ func (s *Server) removeBaseFileLink(entry *Link) {
 			live.LostName = &jobfspb.LostName{JobPath: []byte(entry.getJobPath()), File: node.Base.reference}
 		})
 	}
-	if node.isOpen() {
+	if node.isOpen() || len(node.Links) > 1 {
 		// A client that has cached the entry would otherwise use it once the inode has another name.
 		for _, cached := range []*Inode{entry.Parent, node} {
 			recallLeases(cached, func(*session, heldLease) bool { return true })

@@ -4,7 +4,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
-	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 )
 
@@ -55,13 +54,6 @@ func (s *Server) checkOpenPublishedEntry(c *call, entry *Link) error {
 		_ = s.holdBaseFile(nil, node) // No call waits for the result.
 		return nil
 	}
-	lost := &jobfspb.LostName{JobPath: []byte(entry.getJobPath()), File: &jobfspb.BaseReference{}}
 	s.supersedeEntry(entry)
-	node.sharing.isSuperseded, node.sharing.publishedSequence = false, 0
-	node.updateLiveState(func(live *jobfspb.LiveState) {
-		if live.LostName = lost; live.AppendOffset != nil {
-			live.AppendOffset = new(node.size)
-		}
-	})
 	return nil
 }

@@ -158,7 +158,9 @@ func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
 			return err
 		} else if err != nil {
 			return nil //nolint:nilerr // The job's copy stays valid if the base cannot be examined.
-		} else if status := result.entries[entry.Name]; !entry.isSupersededBy(status) {
+		} else if status := result.entries[entry.Name]; dirformat.IsRegular(node.Mode) && !node.differsFrom(status) && s.isInUnlistedDirectory(entry) {
+			return s.adoptPermissions(c, entry, status) // As the host's file, it would leave the listing, and could not be removed.
+		} else if !entry.isSupersededBy(status) {
 			if isCopy, err := s.isForeignCopy(c, entry, query, status); err != nil {
 				return err
 			} else if !isCopy {
@@ -182,6 +184,10 @@ func (s *Server) checkPublishedEntry(c *call, entry *Link) error {
 	}
 	s.supersedeEntry(entry)
 	return nil
+}
+
+func (s *Server) isInUnlistedDirectory(entry *Link) bool {
+	return slices.ContainsFunc(s.config.UnlistedPaths, func(top string) bool { return isAtOrBelow(entry.Parent.Base.getPath(), top) })
 }
 
 // isForeignCopy reports whether status, which query has found and which equals the published entry, is that of someone else's copy.
@@ -238,7 +244,16 @@ func (s *Server) supersedeEntry(entry *Link) {
 	s.tree.removeWhiteout(entry.Parent, entry.Name)
 	s.tree.removeBaseLink(entry)
 	s.tree.setHardLinkKey(node, 0) // A renamed file keeps its inode in the base, and the next lookup must not lead back to node.
-	node.getSharing().isSuperseded = node.isUnlinked()
+	node.getSharing().isSuperseded = node.isUnlinked() && !node.closeState.isOpen
+	// A lock through an open descriptor still concerns the path, and so does a write.
+	if node.isUnlinked() && node.isOpen() && dirformat.IsRegular(node.Mode) {
+		node.sharing.publishedSequence = 0
+		node.updateLiveState(func(live *jobfspb.LiveState) {
+			if live.LostName = (&jobfspb.LostName{JobPath: input.Path, File: &jobfspb.BaseReference{}}); live.AppendOffset != nil {
+				live.AppendOffset = new(node.size)
+			}
+		})
+	}
 	s.retainReplacedInode(node)
 }
 

@@ -79,6 +79,9 @@ type claimState struct {
 	// rolledBackNames has, by key, the sequences of the claims of operations that the job has yet to repeat.
 	rolledBackNames map[uint64]uint64
 	idleDirectories []idleDirectory
+	// lockVersions is indexed by true path. sweptLockPathCount is its size after the last sweep.
+	lockVersions       map[string]lockVersions
+	sweptLockPathCount int
 	// readsSinceLock has the paths in Tree.lockedReads that the job has read since it last took a lock. It is nil until this server has granted one.
 	readsSinceLock map[string]bool
 }

@@ -49,6 +49,8 @@ type sharingState struct {
 	lockClaim       *lockClaim
 	queryExpiry     time.Time
 	hasHadLockClaim bool
+	// lockVersions is set by recordLockVersion.
+	lockVersions lockVersions
 
 	// pipeUses is set for a named pipe, by rank.
 	pipeUses map[uint32]pipeUse

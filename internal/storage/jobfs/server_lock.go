@@ -127,6 +127,13 @@ func (s *Server) storeLocks(node *Inode, locks []heldLock) {
 	}
 	s.updateBaseLocks(node)
 	s.resumeCalls(&sharing.lockWaiters)
+	if len(sharing.lockVersions) > 1 {
+		for _, other := range slices.Collect(maps.Keys(sharing.lockVersions)) {
+			if other != node {
+				s.resumeCalls(&other.sharing.lockWaiters)
+			}
+		}
+	}
 }
 
 func (s *Server) removeLocks(node *Inode, isRemoved func(heldLock) bool) {
@@ -141,7 +148,10 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 		c.lock.followsInterrupt = true
 		delete(sharing.interruptedOwners, request.Owner)
 	}
-	conflict, hasConflict := findConflict(sharing.locks, requested)
+	if requested.kind != jobfspb.Lock_TYPE_UNLOCKED {
+		s.recordLockVersion(c.node)
+	}
+	conflict, hasConflict := findVersionConflict(c.node, requested)
 	if !hasConflict {
 		if err := s.claimLock(c, requested); err != nil {
 			return err
@@ -158,6 +168,9 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 		if s.storeLocks(c.node, locks); c.isFirstLock {
 			if err := s.refreshLockedFile(c); err != nil {
 				return err
+			}
+			if s.isOutdatedDatabase(c.node, requested) {
+				return s.refuseLock(c, requested, unix.EIO)
 			}
 			if err := s.refreshGuardedFiles(c); err != nil {
 				return err

@@ -66,7 +66,7 @@ func (s *Server) refreshLockedFile(c *call) error {
 	}
 	// HDF5 reads the size before it tries the lock. On Linux, that attempt would have failed while the other job had the lock.
 	if request := c.request.GetSetLock(); c.lock.wasDenied && !request.Wait && request.GetLock().GetIsFlock() && node.size > 0 && status.Size != node.size {
-		return s.refuseLock(c, newRequestedLock(c.mount, request))
+		return s.refuseLock(c, newRequestedLock(c.mount, request), unix.EAGAIN)
 	}
 	directory, name := s.tree.findLockedName(node)
 	entry := directory.Children.ByName[name]
@@ -135,12 +135,12 @@ func (s *Server) checkTransaction(c *call, requested heldLock) error {
 	if status == nil || errors.Is(err, errDeferred) {
 		return err
 	}
-	return s.refuseLock(c, requested)
+	return s.refuseLock(c, requested, unix.EAGAIN)
 }
 
 // refuseLock ends requested, which c has just taken.
-func (s *Server) refuseLock(c *call, requested heldLock) error {
+func (s *Server) refuseLock(c *call, requested heldLock, errno unix.Errno) error {
 	requested.kind = jobfspb.Lock_TYPE_UNLOCKED
 	s.storeLocks(c.node, applyLock(c.node.sharing.locks, requested))
-	return wire.GuestError(unix.EAGAIN)
+	return wire.GuestError(errno)
 }

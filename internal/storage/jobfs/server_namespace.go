@@ -310,6 +310,11 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	s.tree.attachBase(newParent.Children.ByName[string(rename.NewName)])
 	s.recordNewName(newParent, rename.NewName)
 	s.numberLinkedInputs(moved)
+	for _, directory := range baseDirectories {
+		for entry := range directory.Children.iterateAfter(0) {
+			s.numberLinkedInputs(entry.Child)
+		}
+	}
 	s.updateFollowers(newParent, rename.NewName, now)
 	s.updateFollowers(c.node, rename.Name, now)
 	s.tree.recordPutReceipt(c.node, rename.Name)

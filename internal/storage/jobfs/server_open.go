@@ -142,6 +142,9 @@ func (s *Server) prepareOpen(c *call, node *Inode, open *jobfspb.Open) error {
 	if node.getSharing().isSuperseded && (open.IsWritable || open.Truncate) {
 		return wire.GuestError(unix.ESTALE) // The kernel resolves the path again.
 	}
+	if err := s.rejoinLockedFile(c, node); err != nil {
+		return err
+	}
 	// The kernel repeats an open after ESTALE, but not the fstat with which opendir follows it.
 	if node.Children != nil && node.isBaseOnly() {
 		if err := s.updateBaseAttributes(c, node); err != nil {

@@ -163,6 +163,8 @@ func TestShortHistoriesMatchAPlainDirectory(t *testing.T) {
 		"resume with a published link":   {"south: ln b c => resume b"},
 		"link that the host has removed": {"user: ln a c ;; ln b e/c", "north: view", "south: rm a b", "north: echo 1 >c ;; chmod 600 e/c ;; echo 2 >e/c"},
 		"equal version that is removed":  {"south: " + fmt.Sprintf(deliver, "a"), "north: echo 1 >a", "south: " + fmt.Sprintf(deliver, "a"), "south: rm a"},
+		"replacement of one link":        {"user: ln a e/c", "south: cat e/c a", "user: echo 1 >new; mv new a", "south: view"},
+		"link in a renamed directory":    {"user: ln d/a c", "south: view ;; mv d f", "north: echo 1 >c", "south: view"},
 		"link to a restored input":       {"south: true => resume b", "north: ln b d/c", "south: echo 1 >>b"},
 	} {
 		t.Run(name, func(t *testing.T) { startSharedModel(t, 0, sharedModelInput).runTurns(turns) })
