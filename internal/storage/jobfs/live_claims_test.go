@@ -377,10 +377,10 @@ func TestOnlyATestForTheDirectoryItselfLetsALosingMkdirSucceed(t *testing.T) {
 	}
 }
 
-func TestEqualFilesInATestedDirectoryAreAConflictUnlessTheyAreCopiesOrLocks(t *testing.T) {
+func TestOnlyEqualMarkersInATestedDirectoryAreAConflict(t *testing.T) {
 	m := startSharedModel(t, 0, "echo 1 >namelist")
 	for _, j := range m.jobs {
-		j.mount.RunScript(t, "test -d item || mkdir item; touch item/done; cp namelist item; flock -s item/lock true")
+		j.mount.RunScript(t, "test -d item || mkdir item; touch item/done; cp namelist item; seq 20 >item/settings; mkdir -p item/inner; touch item/inner/keep; flock -s item/lock true")
 	}
 	for _, j := range m.jobs {
 		m.publish(j, true)

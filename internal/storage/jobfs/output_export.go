@@ -225,7 +225,7 @@ func (f *changeFinder) visitDirectory(entry *jobfspb.Entry, node *Inode, isInput
 func (f *changeFinder) addFile(entry *jobfspb.Entry, node *Inode) {
 	entry.Size, entry.HardLinkTarget = node.size, []byte(f.firstPaths[node])
 	// Two jobs that each add 1 to a counter write equal files.
-	entry.IsExclusive = node.live.GetIsExclusive() || !entry.IsRestoredInput && (entry.ReplacedInput.GetWasRead() || f.hasBaseLocks && node.size > 0)
+	entry.IsExclusive = node.isExclusiveFile() || !entry.IsRestoredInput && (entry.ReplacedInput.GetWasRead() || f.hasBaseLocks && node.size > 0)
 	if transfer.HasContents(entry) {
 		f.firstPaths[node], f.files[entry] = string(entry.Path), node
 		if lostPath := node.live.GetDivertedPath(); lostPath != nil {

@@ -29,6 +29,7 @@ const (
 	lostNameTimeout = time.Second
 	// rolledBackClaimTimeout exceeds the time between the early cuts of most jobs, which a replay needs to reach its operations.
 	rolledBackClaimTimeout = 5 * time.Minute
+	maxMarkerBytes         = 32
 	// maxIdleDirectoryCount bounds claimState.idleDirectories, which are nested.
 	maxIdleDirectoryCount = 16
 )
@@ -119,13 +120,19 @@ func (s *Server) recordMkdir(c *call, node *Inode, create *jobfspb.Create) {
 	if claim != nil {
 		delete(s.claims.rolledBackNames, claim.Key)
 	}
-	// After a test, every job gets the directory. If each took it for its own, they write the same files, which must then conflict even if they are equal.
-	if node.Children != nil && (claim != nil && create.FollowsCheck || c.node.live.GetIsExclusive()) {
+	// After a test, every job gets the directory. If each took it for its own, they write the same markers, which must then conflict even if they are equal.
+	if claim != nil && create.FollowsCheck {
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
 	}
 	if claim != nil && claim.isGranted && len(s.claims.idleDirectories) < maxIdleDirectoryCount {
 		s.claims.idleDirectories = append(s.claims.idleDirectories, idleDirectory{node, claim.Claim})
 	}
+}
+
+// isExclusiveFile reports whether an equal file of another job is a conflict. In a directory that followed a test, that holds only for a marker or a PID file:
+// the tasks of an array may each save one configuration there.
+func (n *Inode) isExclusiveFile() bool {
+	return n.live.GetIsExclusive() && (n.size <= maxMarkerBytes || !n.getParent().live.GetIsExclusive())
 }
 
 // withdrawMkdirClaim precedes the removal of node. A directory that no snapshot has had, and that has guarded no change, leaves nothing to publish.
