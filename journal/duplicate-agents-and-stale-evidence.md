@@ -17,7 +17,7 @@ That proof was wrong. A report may arrive any time after its sender has died, as
 rebooted host as a clone. A longer delay would only make that rarer. Now the proof is a ping that the leader sends after the new agent's attempt, and that the connected instance answers.
 If it reaches the clone instead, nothing is stored, and the clone keeps waiting for as long as the original reports.
 
-A clone that first connects while the original is silent, or between two leaders, still wins once. The original is then the duplicate, and the eviction does not repeat.
+A clone that first connects while the original is silent, or between two leaders, won once, until [its address became part of the evidence](bug-clone-evicts-paused-original.md).
 
 ## Raft's `Match` says what a member has acknowledged
 

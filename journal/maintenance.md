@@ -64,6 +64,6 @@ Clients forget no address, because an announcement may come from an old disk. Th
 Waiting for all would have cost up to 1.5 s in a failover for each removed manager whose machine is off.
 
 A review started the first of three managers with an empty disk, its authority and `peers` of only itself. It founded a new cluster. Both agents exited on its cluster ID, although the other two managers
-had a quorum, and `gang status` found no job. That start is now refused without `init`. Letting agents skip such a manager was not built: clients and coordinators would still get its answers.
+had a quorum, and `gang status` found no job. That start is now refused without `init`. Agents and clients [now skip such a manager](bug-manager-with-init-founds-second-cluster.md).
 
 Limits: a manager with an empty disk and no `peers` founds a new cluster, as a single manager always has. A host or client that misses the replacement of all managers needs new addresses.

@@ -62,7 +62,7 @@ was placed anew. Now the standby's copy replaces the repair and is urgent, the p
 
 ## Still a rollback
 
-A host that falls silent between a migration's commit and its `Place` step, a window of milliseconds. The source outlives its assignment by 5 s, and its peers may still need its sockets.
+The source of a migration that has no other rank of the job, and falls silent between the commit and its `Place` step: [why](bug-outage-in-switchover-restarts-job.md).
 
 ## A cancellation in an outage
 

@@ -366,6 +366,22 @@ func TestOutageInEachStepOfAnOperation(t *testing.T) {
 	}
 }
 
+func TestOutageOfASwitchoversCoordinatorOrSource(t *testing.T) {
+	// A source without other ranks is no host of the job any more, so the job does not wait for it.
+	for name, restartCount := range map[string]int{"coordinator": 0, "source": 1} {
+		t.Run(name, func(t *testing.T) {
+			runOutageScenario(t, 3, 30*time.Second, restartCount, func(s *scenario) {
+				coordinator, peers, idle := s.getHosts()
+				s.migrate(peers[0], idle[0])
+				s.runUntilCommand(func(command *workerpb.Command) bool { return command.GetPlace() != nil })
+				s.pauseHost(map[string]*host{"coordinator": coordinator, "source": peers[0]}[name], 15*time.Second)
+				s.runFor(15 * time.Second)
+				s.runUntilStep(maxResumeDelay)
+			})
+		})
+	}
+}
+
 func TestOutageAtTheEndOfAJob(t *testing.T) {
 	for _, name := range []string{"Stop", "Capture", "Save"} {
 		t.Run(name, func(t *testing.T) {
