@@ -10,7 +10,7 @@ join_token_file: /etc/gang/token
 # The reserved zone. The defaults are three quarters of the CPUs and half of the memory.
 #reserved_cpus: 48
 #reserved_memory: 192 GiB
-# Further memory that shortens checkpoint pauses. The default is half of reserved_memory.
+# Further memory that shortens checkpoint pauses. The default is half of reserved_memory, or less to leave an eighth of the machine's memory.
 #staging_memory: 32 GiB
 
 # The two copies of a checkpoint go to different racks.
