@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -98,11 +99,28 @@ func TestRecordCopiesOfSeveralJobsAreFetchedAtOnce(t *testing.T) {
 	queue := retentionQueue{records: records, logger: records.logger, applied: map[string]*gangpb.Retention{}}
 	entries := []*gangpb.Retention{{JobId: "first", RecordVersion: 7}, {JobId: "refused", RecordVersion: 7}, {JobId: "last", RecordVersion: 7}}
 	leader.pendingCalls.Add(len(entries))
-	if remaining := queue.applyEntries(t.Context(), entries); !slices.Equal(remaining, entries[1:2]) {
+	if remaining, _ := queue.applyEntries(t.Context(), entries); !slices.Equal(remaining, entries[1:2]) {
 		t.Errorf("the remaining entries are %v, expected %v", remaining, entries[1:2])
 	}
 	if expected := map[string]uint64{"first": 7, "last": 7}; !maps.Equal(records.stored, expected) {
 		t.Errorf("the stored versions are %v, expected %v", records.stored, expected)
+	}
+}
+
+func TestNewerRetentionListDoesNotWaitForALongOne(t *testing.T) {
+	leader := &gatheringLeader{}
+	records := openRecordCopies(t.TempDir(), "", leader, slog.New(slog.DiscardHandler))
+	queue := retentionQueue{records: records, logger: records.logger, applied: map[string]*gangpb.Retention{}, latest: make(chan retentionList, 1)}
+	var entries []*gangpb.Retention
+	for index := range 2 * maxConcurrentUpdateCount {
+		entries = append(entries, &gangpb.Retention{JobId: strconv.Itoa(index), RecordVersion: 7})
+	}
+	queue.replace(retentionList{})
+	for _, expectedCount := range []int{maxConcurrentUpdateCount, len(entries)} {
+		leader.pendingCalls.Add(maxConcurrentUpdateCount)
+		if _, isSuperseded := queue.applyEntries(t.Context(), entries); len(records.stored) != expectedCount || isSuperseded != (expectedCount < len(entries)) {
+			t.Fatalf("%d records are stored, expected %d; isSuperseded is %t", len(records.stored), expectedCount, isSuperseded)
+		}
 	}
 }
 

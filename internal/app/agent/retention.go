@@ -93,22 +93,27 @@ func (q *retentionQueue) refreshInventory() {
 func (q *retentionQueue) run(ctx context.Context) error {
 	refreshDue := cadence.After(inventoryInterval)
 	var pending retentionList
-	for {
+	for isSuperseded := false; ; {
+		refresh := refreshDue
+		if isSuperseded {
+			refresh = nil // It would make the entries due again that precede the unfinished ones.
+		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case pending = <-q.latest:
-		case <-refreshDue:
+		case <-refresh:
 			refreshDue = cadence.After(inventoryInterval)
 			q.refreshInventory()
 			clear(q.applied)
 		}
+		isSuperseded = false
 		if err := q.records.report(ctx, pending.entries, pending.reports); err != nil {
 			// The entries could replace or delete the newest records.
 			q.logger.Warn("cannot return job records to the leader", "error", err)
 			continue
 		}
-		pending.entries = q.applyEntries(ctx, pending.entries)
+		pending.entries, isSuperseded = q.applyEntries(ctx, pending.entries)
 		// Restored managers ask only for the records of the jobs that a session's first report lists.
 		if q.hasUnlistedRecord() {
 			current := *q.getInventory()
@@ -118,8 +123,9 @@ func (q *retentionQueue) run(ctx context.Context) error {
 	}
 }
 
-// applyEntries returns the entries that have failed, and those that wait for the refresh.
-func (q *retentionQueue) applyEntries(ctx context.Context, entries []*gangpb.Retention) (remaining []*gangpb.Retention) {
+// applyEntries returns the entries that have failed, and those that wait for the refresh. It stops once a newer list
+// is there, whose first entries may be more urgent than the rest of these.
+func (q *retentionQueue) applyEntries(ctx context.Context, entries []*gangpb.Retention) (remaining []*gangpb.Retention, isSuperseded bool) {
 	var due []*gangpb.Retention
 	for _, entry := range entries {
 		// Each directive lists all the host's jobs, so a repetition waits for the refresh.
@@ -129,18 +135,22 @@ func (q *retentionQueue) applyEntries(ctx context.Context, entries []*gangpb.Ret
 			due = append(due, entry)
 		}
 	}
+	hasProgressed := false
 	for group := range slices.Chunk(due, maxConcurrentUpdateCount) {
+		if hasProgressed && len(q.latest) > 0 {
+			return nil, true
+		}
 		recordErrors := q.records.updateAll(ctx, group)
 		for index, entry := range group {
 			if err := errors.Join(recordErrors[index], q.releaseStorage(entry), q.surplus.releaseCopies(q.store, entry)); err != nil {
 				q.logger.Warn("cannot apply a job's retention", "job", entry.JobId, "error", err)
 				remaining = append(remaining, entry)
 			} else {
-				q.applied[entry.JobId] = entry
+				q.applied[entry.JobId], hasProgressed = entry, true
 			}
 		}
 	}
-	return remaining
+	return remaining, false
 }
 
 func mergeJobIDs(lists ...[]string) []string {

@@ -86,10 +86,19 @@ func (c *Core) advanceRecordVersion(j *job) {
 	}
 }
 
-// listRetainedJobs returns the IDs of the jobs for which h gets a gangpb.Retention.
+// listRetainedJobs returns the IDs of the jobs for which h gets a gangpb.Retention. The host applies them in order, so those
+// whose commit it has yet to sync come first: a change of thousands of queued jobs must not delay them.
 func (c *Core) listRetainedJobs(h *host) []string {
 	h.unreportedJobs = slices.DeleteFunc(h.unreportedJobs, func(id string) bool { return h.storesJob(id) || c.jobsByID[id] == nil })
-	return slices.Concat(h.storedJobs, h.unreportedJobs)
+	var committed, others []string
+	for _, id := range slices.Concat(h.storedJobs, h.unreportedJobs) {
+		if j := c.jobsByID[id]; j != nil && h.recordVersions[id] < j.release.version && slices.Contains(listRecordHolders(j.saved.GetJob()), h.name) {
+			committed = append(committed, id)
+		} else {
+			others = append(others, id)
+		}
+	}
+	return append(committed, others...)
 }
 
 func (c *Core) closeReleaseGate(j *job) {
