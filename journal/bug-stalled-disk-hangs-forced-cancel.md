@@ -6,6 +6,6 @@ Cause: The output was saved to that disk. The leader gave up a faulty disk only 
 
 Fix: The output goes through memory to two other hosts. If even that hangs, the deadline ends a job that is to stop, with or without free slots.
 
-Test: test/regression/core/stalled-disk-hangs-forced-cancel, and `TestCanceledJobWithNoOtherHostsDoesNotWaitForItsDisk`.
+Test: test/regression/core/stalled-disk-hangs-forced-cancel, and `TestCanceledJobWithNoOtherHostsWaitsTenMinutesForItsDisk`.
 
 Cost: See [faulty-disks](faulty-disks.md).

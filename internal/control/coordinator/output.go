@@ -92,6 +92,10 @@ func (o *outputSave) end(c *Coordinator, cause error) {
 		c.schedule.abortedOperation = o.number
 	}
 	c.backOffAfterAbort(cause)
+	if stepfailure.Classify(cause, workerpb.Transient).IsDiskAvoided && !e.stopRequest.GetIsForced() && !c.hasKillSignal() {
+		// The output is intact on a disk that may recover. The leader decides how long it is worth the wait.
+		return
+	}
 	e.saveCount++
 	e.saveFailureTime, e.oneCopyResult = cmp.Or(e.saveFailureTime, c.now), nil
 	switch {

@@ -17,6 +17,8 @@ const (
 	// A step may take as long as the rollback costs, within these bounds.
 	minDiskWait = 15 * time.Second
 	maxDiskWait = time.Minute
+	// maxOutputWait is added for a job whose stop is not forced, and whose output would be lost.
+	maxOutputWait = 10 * time.Minute
 	// A move adds the time of its memory at minRescueBytesPerSecond, and a cut cutDurationFactor times the duration of the last.
 	minRescueBytesPerSecond = 32 << 20
 	cutDurationFactor       = 3
@@ -76,7 +78,11 @@ func (c *Core) hasDiskWaitEnded(j *job) bool {
 	if j.GetCheckpoint().GetCutTime() != nil {
 		extension += cutDurationFactor * j.measureCutCost().Duration
 	}
-	if (j.GetStopRequest() != nil || j.progress.GetIsEnding()) && !j.GetStopRequest().GetIsForced() {
+	switch request := j.GetStopRequest(); {
+	case request.GetIsForced():
+	case request != nil && (!j.canRepeatStop() || !c.canRestartElsewhere(j)):
+		extension += maxOutputWait
+	case request != nil || j.progress.GetIsEnding():
 		extension += maxDiskWait // It covers the grace period and the save of the output.
 	}
 	return c.hasReached(j.evacuation.diskDeadline + extension)

@@ -53,13 +53,13 @@ func TestRecoveredDiskRollsBackNoJob(t *testing.T) {
 	h.expectJob(job, "running", 1, "")
 }
 
-func TestCanceledJobWithNoOtherHostsDoesNotWaitForItsDisk(t *testing.T) {
+func TestCanceledJobWithNoOtherHostsWaitsTenMinutesForItsDisk(t *testing.T) {
 	h := newHarness(t, 3)
 	job := h.run(newSpec(3 * slotsPerHost))
 	h.stallDisk(job.GetCoordinator())
 	h.check(h.core.CancelJob(admin, job.GetId()))
 	progress := map[string]*gangpb.JobProgress{job.GetId(): {Incarnation: 1, IsEnding: true}}
-	for range 70 {
+	for range 610 {
 		h.check(h.core.Report(job.GetCoordinator(), h.agents[job.GetCoordinator()].session, &gangpb.HostReport{Progress: progress}))
 		h.advance(time.Second)
 	}
