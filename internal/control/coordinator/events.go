@@ -130,6 +130,7 @@ func (r Reply) applyTo(c *Coordinator) {
 func (r HostReport) applyTo(c *Coordinator) {
 	if !c.isOver() {
 		c.observeLinks(r.Host, r.Report)
+		c.observeCallDelays(r.Host, r.Report)
 		c.observeHost(r.Host, r.Report)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
-// The job has one clock of the time in which its ranks could run. It stands still in outages, holds, and the pauses
-// of cuts and moves. Each checkpoint saves it, so a rollback turns it back. The leader gets it with the progress, and the
+// The job has one clock of the time in which its ranks could run. It stands still in outages, holds, the pauses
+// of cuts and moves, and while a call of the job waits for the cluster. Each checkpoint saves it, so a rollback turns it back. The leader gets it with the progress, and the
 // hosts from Shared.WatchUnpausedTime. See journal/one-clock-of-running-time.md.
 
 // maxReportGap is the longest silence of a host that counts as running time. Unlike the failure timeout, no overload extends it.
@@ -20,6 +20,7 @@ type unpausedTicks struct {
 	hasLateHost bool
 	// silentLinkEnd is the uptime until which a host's report of a silent link applies.
 	silentLinkEnd time.Duration
+	callDelays    callDelays
 	// unconfirmed are the ticks after which some host has not reported yet, oldest first.
 	unconfirmed []unpausedTick
 }
@@ -36,7 +37,7 @@ func (c *Coordinator) countUnpausedTick() {
 		return
 	}
 	// A job that is stopped during its start has a grace period too.
-	if (c.isRunning() || c.ending.phase == endDecided) && !c.isHeld() && c.getPause() == noPause {
+	if (c.isRunning() || c.ending.phase == endDecided) && !c.isHeld() && c.getPause() == noPause && !c.omitCallDelay(tick.duration) {
 		ticks.unconfirmed = append(ticks.unconfirmed, tick)
 	}
 	for ; len(ticks.unconfirmed) > 0 && ticks.unconfirmed[0].endUptime <= oldestReport; ticks.unconfirmed = ticks.unconfirmed[1:] {

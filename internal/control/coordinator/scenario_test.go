@@ -47,6 +47,7 @@ import (
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
 //	advance DURATION unreachable=(a,b)        the same, while the first host reports that it cannot reach the second
+//	advance DURATION delayed-call             the hosts report that a call of the job waits for the cluster
 //	advance DURATION silent-link              the hosts report a link that is silent for less than the failure timeout
 //	advance DURATION waiting=(a) finished=(b) the ranks on these hosts have these wait states, and the others complete calls
 //	run ... stall-timeout=SECONDS             the job has this stall timeout
@@ -254,7 +255,7 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 				report := &workerpb.Report{Held: slices.Contains(held, host), MayOverflowStaging: slices.Contains(overflowing, host)}
 				report.PublicationDemand = workerpb.PublicationDemand(workerpb.PublicationDemand_value["PUBLICATION_DEMAND_"+strings.ToUpper(getArgument[string](t, data, "publication"))])
 				report.NeedsPrestaging = slices.Contains(getArgument[[]string](t, data, "large"), host)
-				report.HasSilentLink = data.HasArg("silent-link")
+				report.HasSilentLink, report.HasDelayedCall = data.HasArg("silent-link"), data.HasArg("delayed-call")
 				report.IsOutputHeld = data.HasArg("held-output")
 				if data.HasArg("waiting") {
 					report.Samples = s.listWaitSamples(host, getArgument[[]string](t, data, "waiting"), getArgument[[]string](t, data, "finished"))

@@ -81,7 +81,7 @@ func (j *job) buildReport() *workerpb.Report {
 	j.mu.Unlock()
 	if shared != nil {
 		report.PublicationDemand = publicationDemands[shared.files.GetPublicationDemand()]
-		report.IsOutputHeld = shared.log.IsCommitAwaited()
+		report.IsOutputHeld, report.HasDelayedCall = shared.log.IsCommitAwaited(), shared.calls.hasDelayedCall()
 	}
 	if group != nil {
 		peers := group.ListUnreachableHosts()

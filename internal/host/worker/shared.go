@@ -35,6 +35,7 @@ type sharedState struct {
 	exchange *pmi.Exchange
 	gateway  *gateway.Gateway
 	clock    clockFeed
+	calls    callDelays
 	// placedJob has the current hosts of the ranks.
 	placedJob atomic.Pointer[gangpb.Job]
 

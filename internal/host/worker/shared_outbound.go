@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"net"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
@@ -11,10 +12,18 @@ import (
 
 func (j *job) openGateway(shared *sharedState, description *gangpb.Job) *gateway.Gateway {
 	shared.placedJob.Store(description)
+	serveCall := j.newJobCallServer(shared, description)
 	return gateway.New(j.ctx, gateway.Config{
 		Destinations: description.ListOutboundDestinations(), WaitUntilAllowed: func(ctx context.Context) error { return j.waitUntilIntact(ctx, shared) },
-		LocalAddress: gangpb.JobCallAddress, ServeLocally: j.newJobCallServer(shared, description),
-		WaitForPublication: func(ctx context.Context) error { return j.waitForPublication(ctx, shared) },
+		LocalAddress: gangpb.JobCallAddress,
+		ServeLocally: func(ctx context.Context, conn net.Conn) {
+			defer shared.calls.beginCall()()
+			serveCall(ctx, conn)
+		},
+		WaitForPublication: func(ctx context.Context) error {
+			defer shared.calls.beginCall()()
+			return j.waitForPublication(ctx, shared)
+		},
 	})
 }
 
