@@ -6,7 +6,7 @@ Slurm's `srun` hung on a piped standard input there, so that was not compared. `
 | Mismatch | Effect | Fix |
 |---|---|---|
 | An empty filter was no filter | **`scancel --me -n "$unset"` canceled all of the user's jobs**, and `squeue -j ""` listed all | It selects none |
-| The filters of `scancel` were lists, and a repeated option added to one | `scancel -n a,b` canceled other jobs than the one with that name | One value, the last |
+| The filters of `scancel` were lists, and a repeated one added up, also in `squeue` | `scancel -n a,b` canceled other jobs than the one with that name | One value, the last |
 | `scontrol update TimeLimit=-1` | Removed the limit, where Slurm subtracts a minute | Refused |
 | `scontrol resume` of a held job | Started it | Refused, like `suspend` of a pending one |
 | `srun -D DIR` with `-i` or `-o` | **Read and wrote files of the same name in DIR** | Only names for each task or node are relative to DIR |
@@ -17,6 +17,7 @@ Slurm's `srun` hung on a piped standard input there, so that was not compared. `
 | `srun -l` | Joined the unterminated lines of two tasks | A newline is added |
 | `srun -E`, `-J`, `-O` with `-N`, `-o ALL`, `-i NONE`, backslashes in patterns, and 14 variables such as `SLURM_STDOUTMODE` and `SLURM_TASK_PROLOG` | No effect, or another | Applied, or refused by name |
 | `#BSUB` and `#SLURM` lines, and `#PBS` beside `#SBATCH` | Ignored silently | Refused, or a warning |
+| A script with only CR as line ends | Its directives were ignored | Refused |
 | `sacct --units`, `--noconvert`, `-b` with `-o`, `-j JOB.STEP`; `squeue -l`, `-S`; `sinfo -l`, `-N`, `-t`; the case of names and accounts; `scontrol show hostlist FILE`; the exit code of a signal to an ended job | Other values, columns or lines | As in Slurm. A step is refused |
 | `SLURM_JOB_GID`, `JOB_QOS`, `JOB_DEPENDENCY`, `GTIDS`, `ARRAY_TASK_STEP`, `ENVIRONMENT` | Missing or wrong | Set |
 

@@ -15,6 +15,6 @@ The model takes the states of runs from the leader, so it does not judge a needl
 | A restore gave a replaced run yet another number | 0 | It takes the number in the host's record |
 
 The test passed 1,500 seeds in 68 s on 4 shared CPUs; CI runs 40, and `-workflow-seeds` selects more. The rarer bugs have the tests `TestResumedDependentWaitsForTheNewestRun` and `TestDependencyReachesTheNewestRunAcrossARemovedOne`.
-It cannot be compiled against 2566f39d, whose requests lack the fields of whole arrays. None of the five was shown on a real cluster.
+Without the two request fields that 2566f39d lacks, for whole arrays and cancellations, it compiles there and fails all 40 seeds: 31 at an array's start, and the others at requeues, singletons, listed states and restores. None of the five was shown on a real cluster.
 
 Cost: one more copy of a job's record on two hosts for its first call after each checkpoint.

@@ -59,7 +59,7 @@ func (c *Client) addRootsWithChecker(ctx context.Context, checker *sharingChecke
 			packOptions.LivePaths = append(packOptions.LivePaths, realPath)
 		}
 	}
-	if len(spec.GetAfter()) > 0 && !options.DryRun {
+	if !spec.HasOnlyOrderDependencies() && !options.DryRun {
 		query := proto.CloneOf(spec)
 		query.Roots = nil
 		response, err := c.CreateJob(ctx, &gangpb.CreateJobRequest{Spec: query, DryRun: true})

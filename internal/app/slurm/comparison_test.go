@@ -17,7 +17,7 @@ func TestFiltersSelectTheJobsThatSlurmDoes(t *testing.T) {
 		"scancel -n storms,atlantic-forecast": "", "scancel -n storms -n other": "", "scancel -n STORMS": "", "scancel -n a,b -A ACC": "cancel j3",
 		"squeue -ho %i -j ''": "", "squeue -ho %i -n ''": "", "squeue -ho %i -u ''": "", "squeue -ho %i -t ''": "", "squeue -ho %i -j 5_3": "",
 		"squeue -ho %i -n MAPS,other": "4", "squeue -ho %i -n maps -n other": "", "squeue -ho %i -A acc": "3", "sacct -nPo jobid --name ''": "",
-		"squeue -ho %i -S i": "3 4 5_[0-2,7%2] 9", "squeue -ho %i -S -l,-i": "9 5_[0-2,7%2] 4 3",
+		"sacct -nPo jobid --name maps --name spinup": "2 4", "squeue -ho %i -S i": "3 4 5_[0-2,7%2] 9", "squeue -ho %i -S -l,-i": "9 5_[0-2,7%2] 4 3",
 	} {
 		cluster := newExampleCluster()
 		cluster.jobs[2].Name, cluster.jobs[2].Slurm = "a,b", &gangpb.SlurmJob{Account: "Acc"}
@@ -70,5 +70,11 @@ func TestJobGetsTheTasksAndVariablesThatSlurmGives(t *testing.T) {
 		if actual := fmt.Sprintf(" TASKS=%d %s ", spec.CountRanks(), strings.Join(spec.GetEnvironment(), " ")); !strings.Contains(actual, " "+expected+" ") {
 			t.Errorf("%s gives%s, expected %s in it", options, actual, expected)
 		}
+	}
+}
+
+func TestScriptWithCarriageReturnsAsLineEndsIsRefused(t *testing.T) {
+	if err := checkScript("#!/bin/sh\r#SBATCH -n 2\rtrue\r"); err == nil || !strings.Contains(err.Error(), "CR") {
+		t.Errorf("the error is %v, expected one that names the line ends", err)
 	}
 }

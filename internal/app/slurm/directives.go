@@ -48,6 +48,8 @@ func checkScript(script string) error {
 		return errors.New("the script contains a NUL byte")
 	case strings.Contains(script, "\r\n"):
 		return errors.New("the script has DOS line ends; convert them from CRLF to LF")
+	case strings.Contains(strings.SplitN(script, "\n", 2)[0], "\r"):
+		return errors.New("the script's lines end with CR; convert them to LF")
 	}
 	return nil
 }

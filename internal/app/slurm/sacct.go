@@ -83,6 +83,12 @@ func (s *Session) runSacct(ctx context.Context, line commandLine) error {
 	jobs = slices.DeleteFunc(jobs, func(job *gangpb.JobSummary) bool {
 		return states != nil && !slices.ContainsFunc(states, func(state jobState) bool { return s.hadState(job, state, start, end) })
 	})
+	// Unlike those of squeue, repeated filters add up.
+	for _, name := range filterOptions {
+		if line.has(name) {
+			line.settings = append(line.settings, setting{name, strings.Join(line.listValues(name), ",")})
+		}
+	}
 	if jobs, err = s.filterJobs(jobs, line, true, cluster); err != nil {
 		return err
 	}

@@ -61,7 +61,7 @@ func (d *deliverer) deliverOutputs() {
 	}
 	slices.SortStableFunc(pending, compareEndTimes)
 	var chains deliveryQueue
-	outputsByOwner, pendingAncestors := map[string]*deliveryQueue{}, map[*job]bool{}
+	outputsByOwner, pendingAncestors := map[string]*deliveryQueue{}, map[dependencyKey]bool{}
 	for _, j := range pending {
 		owner := j.GetOwner().GetName()
 		if outputsByOwner[owner] == nil {

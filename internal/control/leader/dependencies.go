@@ -131,7 +131,11 @@ func (s *jobSet) meetsCondition(j *job, dependency *gangpb.Dependency) bool {
 // findJobOrEnsemble is findOwnJob, except that reference may also be the ID or name of an ensemble.
 func (s *jobSet) findJobOrEnsemble(caller pki.Identity, reference string) (jobs []*job, isEnsemble bool, err error) {
 	var ensemble *gangpb.Ensemble
-	for _, j := range s.jobs {
+	candidates := s.jobs
+	if s.jobsByID[reference] != nil {
+		candidates = nil
+	}
+	for _, j := range candidates {
 		switch own := j.GetSpec().GetEnsemble(); {
 		case j.GetOwner().GetName() != caller.Name:
 		case j.GetSpec().GetName() == reference:
@@ -142,7 +146,7 @@ func (s *jobSet) findJobOrEnsemble(caller pki.Identity, reference string) (jobs 
 			ensemble, jobs = own, []*job{j}
 		}
 	}
-	if ensemble == nil || s.jobsByID[reference] != nil {
+	if ensemble == nil {
 		j, err := s.findOwnJob(caller, reference)
 		return []*job{j}, false, err
 	}
@@ -158,9 +162,12 @@ func (j *job) isStoppedByDependency() bool {
 }
 
 // canChainContinue reports whether j was stopped by dependencies that can all still succeed. results caches the answers.
-func (s *jobSet) canChainContinue(j *job, results map[*job]bool) bool {
-	if _, isKnown := results[j]; !isKnown {
-		results[j] = j.isStoppedByDependency() && !slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
+func (s *jobSet) canChainContinue(j *job, results map[dependencyKey]bool) bool {
+	if !j.isStoppedByDependency() {
+		return false
+	}
+	if _, isKnown := results[j.dependencyKey]; !isKnown {
+		results[j.dependencyKey] = !slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
 			earlier := s.jobsByID[dependency.GetJob()]
 			if earlier != nil && dependency.GetCondition() != conditionSucceeded {
 				return earlier.GetState() == stateSucceeded && !s.meetsCondition(earlier, dependency)
@@ -171,13 +178,14 @@ func (s *jobSet) canChainContinue(j *job, results map[*job]bool) bool {
 			return earlier == nil || earlier.GetState().IsFinal() && earlier.GetState() != stateSucceeded && !earlier.isResumable()
 		})
 	}
-	return results[j]
+	return results[j.dependencyKey]
 }
 
 // findDependent returns a job that still needs the output of j, or one of its owner that needs its result. It may return nil.
 func (s *jobSet) findDependent(j *job) *job {
+	examined, canContinue := dependencyKeySet{}, map[dependencyKey]bool{}
 	for _, other := range s.jobs {
-		if other.GetAwaitsDependencies() && (!other.GetState().IsFinal() || j.GetState() == stateSucceeded && s.canChainContinue(other, map[*job]bool{})) &&
+		if other.GetAwaitsDependencies() && (!other.GetState().IsFinal() || j.GetState() == stateSucceeded && s.canChainContinue(other, canContinue)) && examined.addJob(other) &&
 			slices.ContainsFunc(other.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
 				return dependency.GetJob() == j.GetId() && (!dependency.GetIsOrderOnly() || other.GetOwner().GetName() == j.GetOwner().GetName())
 			}) {
@@ -193,15 +201,21 @@ func (r *chainRunner) dropMetDependencies(jobs ...*job) {
 	for _, j := range jobs {
 		removed[j.GetId()] = j
 	}
+	isUnaffected := dependencyKeySet{}
 	for _, other := range r.jobs {
+		if !other.GetAwaitsDependencies() || isUnaffected[other.dependencyKey] {
+			continue
+		}
 		isMet := func(dependency *gangpb.Dependency) bool {
 			j := removed[dependency.GetJob()]
 			return j != nil && j.GetOwner().GetName() != other.GetOwner().GetName() && dependency.GetIsOrderOnly() &&
 				(dependency.GetCondition() == conditionEnded || r.meetsCondition(j, dependency))
 		}
-		if other.GetAwaitsDependencies() && slices.ContainsFunc(other.GetSpec().GetAfter(), isMet) {
+		if slices.ContainsFunc(other.GetSpec().GetAfter(), isMet) {
 			other.Spec.After = slices.DeleteFunc(other.Spec.After, isMet)
 			r.core.saveJob(other)
+		} else {
+			isUnaffected.addJob(other)
 		}
 	}
 }
@@ -237,14 +251,23 @@ func (r *chainRunner) explainFailedDependency(spec *gangpb.JobSpec) string {
 // advanceChains stops, requeues or prepares the jobs that await dependencies. A job follows its
 // dependencies in c.jobs, so one pass covers a whole chain.
 func (r *chainRunner) advanceChains() {
+	// These have only results that change no job's state. A change of a dependency in this pass requests another.
+	staysStopped, waitReasons := dependencyKeySet{}, map[dependencyKey]string{}
 	for _, j := range r.jobs {
 		if !j.GetAwaitsDependencies() || j.GetState() != stateQueued && !j.isStoppedByDependency() {
+			continue
+		}
+		if reason, isKnown := waitReasons[j.dependencyKey]; isKnown && j.GetState() == stateQueued {
+			r.core.setWaitReason(j, reason)
+			continue
+		} else if staysStopped[j.dependencyKey] && j.GetState() != stateQueued {
 			continue
 		}
 		switch failure := r.explainFailedDependency(j.GetSpec()); {
 		case failure != "" && j.GetState() == stateQueued:
 			r.core.endJob(j, &gangpb.JobResult{State: stateCanceled, ExitCode: exitCodeFailure, Reason: failure, Cause: &gangpb.Cause{Kind: gangpb.CauseDependencyFailed}})
 		case failure != "":
+			staysStopped.addJob(j)
 		case j.isStoppedByDependency():
 			r.followRequeues(j.GetSpec())
 			r.core.requeueJob(j)
@@ -252,7 +275,11 @@ func (r *chainRunner) advanceChains() {
 			fallthrough
 		case r.tasks.isTaskIdle(&j.task):
 			if j.task.recordLostHost(); len(j.task.lostHosts) < maxOverlayLossCount {
-				r.core.setWaitReason(j, r.prepareInput(j))
+				reason := r.prepareInput(j)
+				// A job that inherits output may also wait for its own input.
+				if r.core.setWaitReason(j, reason); reason != "" && j.GetSpec().HasOnlyOrderDependencies() {
+					waitReasons[j.dependencyKey] = reason
+				}
 			} else {
 				r.core.failJob(j, gangpb.CauseCannotRun, fmt.Sprintf("the hosts %v failed while they added the output of the jobs that it runs after to its input", j.task.lostHosts))
 			}

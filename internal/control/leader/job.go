@@ -25,6 +25,8 @@ type job struct {
 	// saved is the record as of the last saveJob. It is shared and never modified.
 	saved   *statepb.JobRecord
 	savedAt time.Duration
+	// dependencyKey is that of the saved record.
+	dependencyKey dependencyKey
 	// loadedVersion is that of the record with which this term began, or 0.
 	loadedVersion uint64
 	runTime       runTimeReading
@@ -199,7 +201,7 @@ func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 // publishJob brings the saved record and the ledger up to date with the working copy. It adds the job's hosts to staleHosts.
 func (c *Core) publishJob(j *job, staleHosts map[string]bool) {
 	c.chargeJob(j, -1, staleHosts)
-	j.saved, j.savedAt = proto.CloneOf(j.record), c.uptime
+	j.saved, j.savedAt, j.dependencyKey = proto.CloneOf(j.record), c.uptime, buildDependencyKey(j.Job)
 	c.chargeJob(j, +1, staleHosts)
 	c.markDiskChargesStale(j)
 }

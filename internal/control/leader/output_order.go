@@ -74,8 +74,9 @@ func (s *jobSet) findAncestors(spec *gangpb.JobSpec) map[string]bool {
 		}
 	}
 	addDependencies(spec)
+	examined := dependencyKeySet{}
 	for _, other := range slices.Backward(s.jobs) {
-		if isAncestor[other.GetId()] {
+		if isAncestor[other.GetId()] && examined.addJob(other) {
 			addDependencies(other.GetSpec())
 		}
 	}
@@ -83,14 +84,14 @@ func (s *jobSet) findAncestors(spec *gangpb.JobSpec) map[string]bool {
 }
 
 // hasPendingAncestor reports whether the delivery of a job that j runs after, directly or not, is pending. results caches the answers.
-func (s *jobSet) hasPendingAncestor(j *job, results map[*job]bool) bool {
-	if _, isKnown := results[j]; !isKnown {
-		results[j] = slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
+func (s *jobSet) hasPendingAncestor(j *job, results map[dependencyKey]bool) bool {
+	if _, isKnown := results[j.dependencyKey]; !isKnown {
+		results[j.dependencyKey] = slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
 			earlier := s.jobsByID[dependency.GetJob()]
 			return earlier != nil && (earlier.IsDeliveryPending() || s.hasPendingAncestor(earlier, results))
 		})
 	}
-	return results[j]
+	return results[j.dependencyKey]
 }
 
 // hasUnwrittenChanges reports whether the output of j, or of a job whose output it has inherited, is not at its true paths. results caches the answers.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/leader"
@@ -86,5 +87,24 @@ func BenchmarkWideCluster(b *testing.B) {
 				h.core.Flush()
 			}
 		})
+	}
+}
+
+// BenchmarkChainOfArrays times the submission of one task and the pass that follows. Each task of an array of 1,000 runs after all of the one before.
+func BenchmarkChainOfArrays(b *testing.B) {
+	h, spec := newHarness(b, 2), newSpec(1)
+	spec.BeginTime = timestamppb.New(h.now.Add(time.Hour))
+	for range 3 {
+		h.addQueuedJobs(h.submit(spec), leader.MaxDependencyCount-1, admin.Name)
+		jobs := h.core.ListJobs(false)
+		spec.After = nil
+		for _, job := range jobs[len(jobs)-leader.MaxDependencyCount:] {
+			spec.After = append(spec.After, &gangpb.Dependency{Job: job.GetId(), IsOrderOnly: true})
+		}
+	}
+	for b.Loop() {
+		_, err := h.core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: spec})
+		h.check(err)
+		h.core.Flush()
 	}
 }
