@@ -88,6 +88,8 @@ type Snapshot struct {
 	Revocations      []*gangpb.Revocation `protobuf:"bytes,11,rep,name=revocations" json:"revocations,omitempty"`
 	// Jobs whose data hosts may delete.
 	RemovedJobIds []string `protobuf:"bytes,40,rep,name=removed_job_ids,json=removedJobIds" json:"removed_job_ids,omitempty"`
+	// Removed jobs whose kept files no host has deleted yet, with the fields that this needs. They are not part of a backup.
+	Cleanups []*gangpb.Job `protobuf:"bytes,41,rep,name=cleanups" json:"cleanups,omitempty"`
 	// The highest number that a job has had.
 	LastJobNumber uint64           `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
 	Limits        []*gangpb.Limits `protobuf:"bytes,340,rep,name=limits" json:"limits,omitempty"`
@@ -180,6 +182,13 @@ func (x *Snapshot) GetRevocations() []*gangpb.Revocation {
 func (x *Snapshot) GetRemovedJobIds() []string {
 	if x != nil {
 		return x.RemovedJobIds
+	}
+	return nil
+}
+
+func (x *Snapshot) GetCleanups() []*gangpb.Job {
+	if x != nil {
+		return x.Cleanups
 	}
 	return nil
 }
@@ -315,14 +324,17 @@ type Change struct {
 	IsRestorePending *bool              `protobuf:"varint,15,opt,name=is_restore_pending,json=isRestorePending" json:"is_restore_pending,omitempty"`
 	Revocation       *gangpb.Revocation `protobuf:"bytes,16,opt,name=revocation" json:"revocation,omitempty"`
 	// An element of Snapshot.removed_job_ids, to which removed_job adds.
-	ExpiredRemoval string                 `protobuf:"bytes,40,opt,name=expired_removal,json=expiredRemoval" json:"expired_removal,omitempty"`
-	LastJobNumber  uint64                 `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
-	Limits         *gangpb.Limits         `protobuf:"bytes,340,opt,name=limits" json:"limits,omitempty"`
-	UsageRecords   []*UsageRecord         `protobuf:"bytes,341,rep,name=usage_records,json=usageRecords" json:"usage_records,omitempty"`
-	RemovedLimits  *gangpb.LimitSubject   `protobuf:"bytes,342,opt,name=removed_limits,json=removedLimits" json:"removed_limits,omitempty"`
-	RestoreTime    *timestamppb.Timestamp `protobuf:"bytes,910,opt,name=restore_time,json=restoreTime" json:"restore_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ExpiredRemoval string `protobuf:"bytes,40,opt,name=expired_removal,json=expiredRemoval" json:"expired_removal,omitempty"`
+	// An element of Snapshot.cleanups, and the ID of one that has ended.
+	Cleanup       *gangpb.Job            `protobuf:"bytes,41,opt,name=cleanup" json:"cleanup,omitempty"`
+	EndedCleanup  string                 `protobuf:"bytes,42,opt,name=ended_cleanup,json=endedCleanup" json:"ended_cleanup,omitempty"`
+	LastJobNumber uint64                 `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
+	Limits        *gangpb.Limits         `protobuf:"bytes,340,opt,name=limits" json:"limits,omitempty"`
+	UsageRecords  []*UsageRecord         `protobuf:"bytes,341,rep,name=usage_records,json=usageRecords" json:"usage_records,omitempty"`
+	RemovedLimits *gangpb.LimitSubject   `protobuf:"bytes,342,opt,name=removed_limits,json=removedLimits" json:"removed_limits,omitempty"`
+	RestoreTime   *timestamppb.Timestamp `protobuf:"bytes,910,opt,name=restore_time,json=restoreTime" json:"restore_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -435,6 +447,20 @@ func (x *Change) GetRevocation() *gangpb.Revocation {
 func (x *Change) GetExpiredRemoval() string {
 	if x != nil {
 		return x.ExpiredRemoval
+	}
+	return ""
+}
+
+func (x *Change) GetCleanup() *gangpb.Job {
+	if x != nil {
+		return x.Cleanup
+	}
+	return nil
+}
+
+func (x *Change) GetEndedCleanup() string {
+	if x != nil {
+		return x.EndedCleanup
 	}
 	return ""
 }
@@ -1421,7 +1447,7 @@ var File_internal_control_state_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x16api/gangpb/cause.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x17api/gangpb/limits.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcd\x04\n" +
+	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x16api/gangpb/cause.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x17api/gangpb/limits.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf7\x04\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -1433,7 +1459,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x12is_restore_pending\x18\n" +
 	" \x01(\bR\x10isRestorePending\x125\n" +
 	"\vrevocations\x18\v \x03(\v2\x13.gang.v1.RevocationR\vrevocations\x12&\n" +
-	"\x0fremoved_job_ids\x18( \x03(\tR\rremovedJobIds\x12'\n" +
+	"\x0fremoved_job_ids\x18( \x03(\tR\rremovedJobIds\x12(\n" +
+	"\bcleanups\x18) \x03(\v2\f.gang.v1.JobR\bcleanups\x12'\n" +
 	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\x12(\n" +
 	"\x06limits\x18\xd4\x02 \x03(\v2\x0f.gang.v1.LimitsR\x06limits\x12@\n" +
 	"\rusage_records\x18\xd5\x02 \x03(\v2\x1a.gang.state.v1.UsageRecordR\fusageRecords\x12>\n" +
@@ -1445,7 +1472,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
 	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\x129\n" +
 	"\n" +
-	"stage_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstageTime\"\xa3\x06\n" +
+	"stage_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstageTime\"\xf0\x06\n" +
 	"\x06Change\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -1463,7 +1490,9 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x10 \x01(\v2\x13.gang.v1.RevocationR\n" +
 	"revocation\x12'\n" +
-	"\x0fexpired_removal\x18( \x01(\tR\x0eexpiredRemoval\x12'\n" +
+	"\x0fexpired_removal\x18( \x01(\tR\x0eexpiredRemoval\x12&\n" +
+	"\acleanup\x18) \x01(\v2\f.gang.v1.JobR\acleanup\x12#\n" +
+	"\rended_cleanup\x18* \x01(\tR\fendedCleanup\x12'\n" +
 	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\x12(\n" +
 	"\x06limits\x18\xd4\x02 \x01(\v2\x0f.gang.v1.LimitsR\x06limits\x12@\n" +
 	"\rusage_records\x18\xd5\x02 \x03(\v2\x1a.gang.state.v1.UsageRecordR\fusageRecords\x12=\n" +
@@ -1596,13 +1625,13 @@ var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(*JoinToken)(nil),              // 12: gang.state.v1.JoinToken
 	(*gangpb.Event)(nil),           // 13: gang.v1.Event
 	(*gangpb.Revocation)(nil),      // 14: gang.v1.Revocation
-	(*gangpb.Limits)(nil),          // 15: gang.v1.Limits
-	(*timestamppb.Timestamp)(nil),  // 16: google.protobuf.Timestamp
-	(*gangpb.LimitSubject)(nil),    // 17: gang.v1.LimitSubject
-	(*gangpb.HostDescription)(nil), // 18: gang.v1.HostDescription
-	(*gangpb.Quarantine)(nil),      // 19: gang.v1.Quarantine
-	(*gangpb.Maintenance)(nil),     // 20: gang.v1.Maintenance
-	(*gangpb.Job)(nil),             // 21: gang.v1.Job
+	(*gangpb.Job)(nil),             // 15: gang.v1.Job
+	(*gangpb.Limits)(nil),          // 16: gang.v1.Limits
+	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
+	(*gangpb.LimitSubject)(nil),    // 18: gang.v1.LimitSubject
+	(*gangpb.HostDescription)(nil), // 19: gang.v1.HostDescription
+	(*gangpb.Quarantine)(nil),      // 20: gang.v1.Quarantine
+	(*gangpb.Maintenance)(nil),     // 21: gang.v1.Maintenance
 	(*durationpb.Duration)(nil),    // 22: google.protobuf.Duration
 	(*gangpb.StepHistory)(nil),     // 23: gang.v1.StepHistory
 	(*gangpb.Generation)(nil),      // 24: gang.v1.Generation
@@ -1616,50 +1645,52 @@ var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	12, // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
 	13, // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
 	14, // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
-	15, // 5: gang.state.v1.Snapshot.limits:type_name -> gang.v1.Limits
-	9,  // 6: gang.state.v1.Snapshot.usage_records:type_name -> gang.state.v1.UsageRecord
-	16, // 7: gang.state.v1.Snapshot.restore_time:type_name -> google.protobuf.Timestamp
-	16, // 8: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
-	1,  // 9: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
-	16, // 10: gang.state.v1.Backup.stage_time:type_name -> google.protobuf.Timestamp
-	4,  // 11: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
-	5,  // 12: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
-	12, // 13: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
-	13, // 14: gang.state.v1.Change.events:type_name -> gang.v1.Event
-	14, // 15: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
-	15, // 16: gang.state.v1.Change.limits:type_name -> gang.v1.Limits
-	9,  // 17: gang.state.v1.Change.usage_records:type_name -> gang.state.v1.UsageRecord
-	17, // 18: gang.state.v1.Change.removed_limits:type_name -> gang.v1.LimitSubject
-	16, // 19: gang.state.v1.Change.restore_time:type_name -> google.protobuf.Timestamp
-	18, // 20: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
-	0,  // 21: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
-	19, // 22: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
-	20, // 23: gang.state.v1.HostRecord.maintenance:type_name -> gang.v1.Maintenance
-	21, // 24: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
-	11, // 25: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
-	22, // 26: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	16, // 27: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	22, // 28: gang.state.v1.JobRecord.warned_time_limit:type_name -> google.protobuf.Duration
-	22, // 29: gang.state.v1.JobRecord.time_limit_extension:type_name -> google.protobuf.Duration
-	23, // 30: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
-	24, // 31: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
-	10, // 32: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
-	16, // 33: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
-	24, // 34: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
-	8,  // 35: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
-	7,  // 36: gang.state.v1.JobRecord.submission_results:type_name -> gang.state.v1.SubmissionResult
-	6,  // 37: gang.state.v1.JobRecord.claims:type_name -> gang.state.v1.SavedClaim
-	16, // 38: gang.state.v1.SavedClaim.requeue_time:type_name -> google.protobuf.Timestamp
-	25, // 39: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
-	26, // 40: gang.state.v1.SubmissionResult.cause:type_name -> gang.v1.CauseKind
-	27, // 41: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
-	8,  // 42: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
-	16, // 43: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	15, // 5: gang.state.v1.Snapshot.cleanups:type_name -> gang.v1.Job
+	16, // 6: gang.state.v1.Snapshot.limits:type_name -> gang.v1.Limits
+	9,  // 7: gang.state.v1.Snapshot.usage_records:type_name -> gang.state.v1.UsageRecord
+	17, // 8: gang.state.v1.Snapshot.restore_time:type_name -> google.protobuf.Timestamp
+	17, // 9: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
+	1,  // 10: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
+	17, // 11: gang.state.v1.Backup.stage_time:type_name -> google.protobuf.Timestamp
+	4,  // 12: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
+	5,  // 13: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
+	12, // 14: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
+	13, // 15: gang.state.v1.Change.events:type_name -> gang.v1.Event
+	14, // 16: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
+	15, // 17: gang.state.v1.Change.cleanup:type_name -> gang.v1.Job
+	16, // 18: gang.state.v1.Change.limits:type_name -> gang.v1.Limits
+	9,  // 19: gang.state.v1.Change.usage_records:type_name -> gang.state.v1.UsageRecord
+	18, // 20: gang.state.v1.Change.removed_limits:type_name -> gang.v1.LimitSubject
+	17, // 21: gang.state.v1.Change.restore_time:type_name -> google.protobuf.Timestamp
+	19, // 22: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
+	0,  // 23: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
+	20, // 24: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
+	21, // 25: gang.state.v1.HostRecord.maintenance:type_name -> gang.v1.Maintenance
+	15, // 26: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
+	11, // 27: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
+	22, // 28: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
+	17, // 29: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	22, // 30: gang.state.v1.JobRecord.warned_time_limit:type_name -> google.protobuf.Duration
+	22, // 31: gang.state.v1.JobRecord.time_limit_extension:type_name -> google.protobuf.Duration
+	23, // 32: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
+	24, // 33: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
+	10, // 34: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
+	17, // 35: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
+	24, // 36: gang.state.v1.JobRecord.call_generation:type_name -> gang.v1.Generation
+	8,  // 37: gang.state.v1.JobRecord.usage:type_name -> gang.state.v1.DailyUsage
+	7,  // 38: gang.state.v1.JobRecord.submission_results:type_name -> gang.state.v1.SubmissionResult
+	6,  // 39: gang.state.v1.JobRecord.claims:type_name -> gang.state.v1.SavedClaim
+	17, // 40: gang.state.v1.SavedClaim.requeue_time:type_name -> google.protobuf.Timestamp
+	25, // 41: gang.state.v1.SubmissionResult.state:type_name -> gang.v1.JobState
+	26, // 42: gang.state.v1.SubmissionResult.cause:type_name -> gang.v1.CauseKind
+	27, // 43: gang.state.v1.DailyUsage.usage:type_name -> gang.v1.Usage
+	8,  // 44: gang.state.v1.UsageRecord.days:type_name -> gang.state.v1.DailyUsage
+	17, // 45: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
