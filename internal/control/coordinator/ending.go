@@ -68,7 +68,7 @@ type ending struct {
 	// outputHosts have parts of the job directory. They are known from endStopped on.
 	outputHosts []string
 	saveCount   int
-	// oneCopyResult is set while the output is saved without second copies, which is tried once before it is given up.
+	// oneCopyResult is set while the output is saved with one copy of its volumes, which is tried once before it is given up.
 	oneCopyResult   *gangpb.JobResult
 	hasTriedOneCopy bool
 	// saveFailureTime is when the first attempt to save the output failed.

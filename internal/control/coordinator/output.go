@@ -34,16 +34,7 @@ type outputSave struct {
 func (c *Coordinator) saveOutput() {
 	o := &outputSave{phase: cutPlanning}
 	c.beginOperation(o)
-	if c.ending.oneCopyResult != nil {
-		o.capture(c, &gangpb.CheckpointPlan{RankReplicas: make([]string, len(c.job.Ranks))})
-		return
-	}
 	c.askLeader(o, c.newPlanRequest())
-}
-
-func (o *outputSave) capture(c *Coordinator, plan *gangpb.CheckpointPlan) {
-	o.phase, o.plan = cutCapturing, plan
-	c.runStep(o, c.ending.outputHosts, pauseTimeout, newCaptureCommand())
 }
 
 func (o *outputSave) String() string { return fmt.Sprintf("output %v", o.phase) }
@@ -60,7 +51,13 @@ func (o *outputSave) handleLeaderReply(c *Coordinator, reply Reply) {
 		c.endOperation(o, reply.Err)
 	case c.restartForLateSignals(reply.Message.(*gangpb.CheckpointPlan).Signals):
 	default:
-		o.capture(c, reply.Message.(*gangpb.CheckpointPlan))
+		o.phase, o.plan = cutCapturing, reply.Message.(*gangpb.CheckpointPlan)
+		if c.ending.oneCopyResult != nil {
+			// A volume goes to the replica host of one of its ranks.
+			o.plan = proto.CloneOf(o.plan)
+			clear(o.plan.RankReplicas)
+		}
+		c.runStep(o, c.ending.outputHosts, pauseTimeout, newCaptureCommand())
 	}
 }
 
@@ -131,13 +128,13 @@ func getFinalSavePeriod(cause error) time.Duration {
 	return finalSavePeriod
 }
 
-// tryOneCopy reports whether the next save omits the second copies, because cause says that no disk takes them. The leader repairs them later.
+// tryOneCopy reports whether the next save omits the second copies of the volumes, because cause says that no disk takes them. The leader repairs them later.
 func (e *ending) tryOneCopy(result *gangpb.JobResult, cause error) bool {
 	if e.hasTriedOneCopy || result.State == gangpb.JobState_JOB_STATE_SUCCEEDED || !stepfailure.Classify(cause, workerpb.Transient).IsReplicaDiskFault {
 		return false
 	}
 	e.hasTriedOneCopy, e.oneCopyResult = true, proto.CloneOf(result)
-	e.oneCopyResult.Reason += "; its output was saved on one host only, and gets a second copy once there is room: " + cause.Error()
+	e.oneCopyResult.Reason += "; its files were saved on one host only, and get a second copy once there is room: " + cause.Error()
 	return true
 }
 

@@ -125,8 +125,8 @@ func (s *hostSet) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
 	return s.validateHolders(j, checkpoint, false)
 }
 
-// acceptsOneCopy reports whether request has the output of a job that must end, and would otherwise lose it. The job keeps its
-// last checkpoint beside it.
+// acceptsOneCopy reports whether request has the output of a job that must end, and would otherwise lose it. Only
+// its volumes may have one copy, because a resume from the job's last checkpoint reads the output's directory.
 func acceptsOneCopy(request *gangpb.CommitCheckpointRequest) bool {
 	return request.GetContinuation() == gangpb.Continuation_CONTINUATION_END && request.GetResult().GetState() != stateSucceeded && request.GetCheckpoint().IsOutput()
 }
@@ -148,7 +148,7 @@ func (s *hostSet) validateHolders(j *job, checkpoint *gangpb.Checkpoint, accepts
 				return fmt.Errorf("%s lists host %s twice", name, holder.GetHost())
 			}
 		}
-		if len(hosts) < s.countRequiredCopies(j.GetSpec()) && (len(hosts) == 0 || !acceptsOneCopy) {
+		if len(hosts) < s.countRequiredCopies(j.GetSpec()) && (len(hosts) == 0 || !acceptsOneCopy || !slices.Contains(checkpoint.GetDirectoryVolumes(), image)) {
 			return fmt.Errorf("%s has holder count %d, expected at least %d", name, len(hosts), s.countRequiredCopies(j.GetSpec()))
 		}
 	}
