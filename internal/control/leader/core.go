@@ -166,6 +166,9 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		removedUsage:         newUsageArchive(snapshot.GetUsageRecords()),
 	}
 	c.connectComponents()
+	for _, view := range snapshot.GetCleanups() {
+		c.delivery.addCleanup(view)
+	}
 	if c.clusterID == "" {
 		c.clusterID = hex.EncodeToString(c.generateBytes(16))
 	}

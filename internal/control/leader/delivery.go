@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
 const (
@@ -36,6 +37,7 @@ type deliverer struct {
 type deliveryCore interface {
 	buildTaskView(j *job) *gangpb.Job
 	isDirectoryLost(j *job) bool
+	record(change *statepb.Change, events ...*gangpb.Event)
 	saveJob(j *job, events ...*gangpb.Event)
 }
 

@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
 // originalsCleanup has a host delete the files that the outputs of a removed job have kept in live bases for a resume.
-// It is not stored, so a change of the leader can leave those hard links.
+// It is stored with the removal, until it has ended.
 type originalsCleanup struct {
 	request *gangpb.DeliverOutputRequest
 	task    hostTask
@@ -18,11 +19,21 @@ func (j *job) hasLiveBase() bool {
 	return j.GetSpec().GetHasLiveWorkingDirectory() || slices.ContainsFunc(j.GetSpec().GetRoots(), (*gangpb.Root).GetHasLiveBase)
 }
 
-// requestCleanup precedes the removal of j.
-func (d *deliverer) requestCleanup(j *job) {
-	if j.hasLiveBase() && j.GetState() != stateSucceeded && j.GetCheckpoint().GetId() > 0 || j.GetOutputDelivery().GetApplied() != nil {
-		d.cleanups = append(d.cleanups, &originalsCleanup{request: buildCleanupRequest(j), task: hostTask{queue: "cleanup of " + j.GetOwner().GetName()}})
+// requestCleanup precedes the removal of j, and returns the value of statepb.Change.Cleanup for that.
+func (d *deliverer) requestCleanup(j *job) *gangpb.Job {
+	keepsOriginals := j.hasLiveBase() && j.GetState() != stateSucceeded && j.GetCheckpoint().GetId() > 0
+	if !keepsOriginals && j.GetOutputDelivery().GetApplied() == nil {
+		return nil
 	}
+	view := buildCleanupRequest(j).GetJob()
+	d.addCleanup(view)
+	return view
+}
+
+func (d *deliverer) addCleanup(view *gangpb.Job) {
+	d.cleanups = append(d.cleanups, &originalsCleanup{
+		request: &gangpb.DeliverOutputRequest{Job: view, DiscardsOriginals: true}, task: hostTask{queue: "cleanup of " + view.GetOwner().GetName()},
+	})
 }
 
 func buildCleanupRequest(j *job) *gangpb.DeliverOutputRequest {
@@ -35,7 +46,12 @@ func buildCleanupRequest(j *job) *gangpb.DeliverOutputRequest {
 }
 
 func (d *deliverer) runCleanups() {
-	d.cleanups = slices.DeleteFunc(d.cleanups, func(cleanup *originalsCleanup) bool { return cleanup.isDone })
+	d.cleanups = slices.DeleteFunc(d.cleanups, func(cleanup *originalsCleanup) bool {
+		if cleanup.isDone {
+			d.core.record(&statepb.Change{EndedCleanup: cleanup.request.GetJob().GetId()})
+		}
+		return cleanup.isDone
+	})
 	for _, cleanup := range d.cleanups {
 		task := &cleanup.task
 		if !d.tasks.isTaskIdle(task) {

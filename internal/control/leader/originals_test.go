@@ -44,3 +44,24 @@ func TestResumeFromBeforeAnOOMKillRetainsTheCheckpointThatWasTheOutput(t *testin
 		t.Errorf("the retained checkpoint is %v, expected the directory of %v", retained, newest.GetCheckpoint())
 	}
 }
+
+func TestCleanupOfARemovedJobOutlastsItsLeader(t *testing.T) {
+	h, spec := newHarness(t, 2), newSpec(1)
+	spec.Roots = []*gangpb.Root{{Path: "/home/user", HasLiveBase: true}}
+	job := h.commitOutput(h.run(spec), memoryKill)
+	h.check(h.core.RemoveJob(admin, job.GetId()))
+	h.flush()
+	h.failOver()
+	h.advance(time.Second)
+	call, request := getOnlyCall[*gangpb.DeliverOutputRequest](h)
+	if !request.GetDiscardsOriginals() || request.GetJob().GetId() != job.GetId() {
+		t.Fatalf("the request is %v, expected one that discards the originals of job %s", request, job.GetId())
+	}
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{}})
+	h.advance(time.Second)
+	h.failOver()
+	h.advance(time.Second)
+	if calls := listCalls[*gangpb.DeliverOutputRequest](h); len(calls) > 0 {
+		t.Errorf("the next leader makes %d calls, expected none", len(calls))
+	}
+}

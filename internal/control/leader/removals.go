@@ -26,11 +26,11 @@ func newRemovalSet(jobIDs []string) removalSet {
 
 func (s removalSet) listJobIDs() []string { return slices.Sorted(maps.Keys(s)) }
 
-// recordRemoval deletes the job's record, if there is one, and lets hosts delete its data. It stores usage in the same transaction.
-func (c *Core) recordRemoval(jobID string, usage []*statepb.UsageRecord, events ...*gangpb.Event) {
+// recordRemoval deletes the job's record, if there is one, and lets hosts delete its data. It stores usage and cleanup in the same transaction.
+func (c *Core) recordRemoval(jobID string, usage []*statepb.UsageRecord, cleanup *gangpb.Job, events ...*gangpb.Event) {
 	c.removals[jobID] = c.uptime
 	c.addStoringHosts(c.staleHosts, jobID)
-	c.record(&statepb.Change{RemovedJob: jobID, UsageRecords: usage}, events...)
+	c.record(&statepb.Change{RemovedJob: jobID, UsageRecords: usage, Cleanup: cleanup}, events...)
 }
 
 // isRemoved reports whether hosts may delete the data of a job that has no record.

@@ -184,7 +184,7 @@ func (c *Core) FinishRestore() {
 	} else if len(ids) > 0 {
 		message = truncateText(fmt.Sprintf("%s, which includes the jobs %s", message, strings.Join(ids, ", ")), maxReasonLength)
 		for _, id := range ids {
-			c.recordRemoval(id, nil)
+			c.recordRemoval(id, nil, nil)
 		}
 	}
 	c.record(&statepb.Change{IsRestorePending: new(false)}, &gangpb.Event{Type: gangpb.EventRestoreFinished, Message: message})

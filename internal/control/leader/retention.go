@@ -95,7 +95,7 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 
 func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 	c.unlinkRun(j)
-	c.delivery.requestCleanup(j)
+	cleanup := c.delivery.requestCleanup(j)
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
 	delete(c.jobsByID, j.GetId())
 	delete(c.jobsByNumber, j.GetNumber())
@@ -106,7 +106,7 @@ func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 	if c.isRestorePending {
 		c.removedSinceRestore[j.GetId()] = true
 	}
-	c.recordRemoval(j.GetId(), c.removedUsage.addJob(j.saved), events...)
+	c.recordRemoval(j.GetId(), c.removedUsage.addJob(j.saved), cleanup, events...)
 	c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
 }
 

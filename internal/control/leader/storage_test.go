@@ -21,6 +21,7 @@ type storage struct {
 	tokens    map[string]*statepb.JoinToken
 	events    []*gangpb.Event
 	removals  []string
+	cleanups  []*gangpb.Job
 	limits    map[string]*gangpb.Limits
 	usage     map[string]*statepb.UsageRecord
 
@@ -43,6 +44,7 @@ func (s *storage) buildSnapshot() *statepb.Snapshot {
 		JoinTokens:    slices.Collect(maps.Values(s.tokens)),
 		Events:        s.events,
 		RemovedJobIds: s.removals,
+		Cleanups:      slices.Clone(s.cleanups),
 		LastJobNumber: s.lastJobNumber,
 		Limits:        slices.Collect(maps.Values(s.limits)),
 		UsageRecords:  slices.Collect(maps.Values(s.usage)),
@@ -93,6 +95,10 @@ func (s *storage) apply(change *statepb.Change) error {
 	if id := change.GetRemovedJob(); id != "" {
 		s.removals = append(s.removals, id)
 	}
+	if cleanup := change.GetCleanup(); cleanup != nil {
+		s.cleanups = append(s.cleanups, cleanup)
+	}
+	s.cleanups = slices.DeleteFunc(s.cleanups, func(cleanup *gangpb.Job) bool { return cleanup.GetId() == change.GetEndedCleanup() })
 	delete(s.tokens, change.GetRemovedJoinToken())
 	return cmp.Or(s.validateReservedCapacity(), s.validateHolders())
 }

@@ -24,6 +24,7 @@ const (
 	writeCountKey    = "/gang/write-count"
 	electionPrefix   = "/gang/election"
 	recordPrefix     = "/gang/records/"
+	cleanupPrefix    = recordPrefix + "cleanups/"
 	clusterKey       = recordPrefix + "cluster"
 	eventPrefix      = recordPrefix + "events/"
 	hostPrefix       = recordPrefix + "hosts/"
@@ -94,6 +95,8 @@ func encodeChange(change *statepb.Change) ([]clientv3.Op, error) {
 	if id := change.GetRemovedJob(); id != "" {
 		writes = append(writes, clientv3.OpPut(removalPrefix+id, ""))
 	}
+	put(cleanupPrefix+change.GetCleanup().GetId(), change.GetCleanup())
+	remove(cleanupPrefix, change.GetEndedCleanup())
 	remove(removalPrefix, change.GetExpiredRemoval())
 	remove(tokenPrefix, change.GetRemovedJoinToken())
 	for _, sequence := range change.GetRemovedEvents() {
@@ -127,6 +130,8 @@ func decodeRecord(snapshot *statepb.Snapshot, key string, value []byte) error {
 	case key == restoreTimeKey:
 		snapshot.RestoreTime = &timestamppb.Timestamp{}
 		record = snapshot.RestoreTime
+	case strings.HasPrefix(key, cleanupPrefix):
+		record = appendNew(&snapshot.Cleanups)
 	case strings.HasPrefix(key, hostPrefix):
 		record = appendNew(&snapshot.Hosts)
 	case strings.HasPrefix(key, jobPrefix):

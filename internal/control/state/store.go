@@ -14,6 +14,7 @@
 //	outdated            why the records are known to come from old disks; not part of a backup
 //	write-count         empty: only its version counts, and only in an external etcd
 //	records/version     formatVersion, in decimal
+//	records/cleanups/ID gangpb.Job: a host must still delete the files that the removed job has kept
 //	records/cluster     the cluster's ID
 //	records/hosts/NAME  statepb.HostRecord
 //	records/jobs/ID     statepb.JobRecord

@@ -62,6 +62,8 @@ func TestChangesBeyondOneTransactionSurviveRestart(t *testing.T) {
 	token := &statepb.JoinToken{Hash: "hash"}
 	changes := []*statepb.Change{{ClusterId: "cluster", Host: host, JoinToken: token}, newJobChange("removed", 1), {RemovedJob: "removed"}}
 	expected := &statepb.Snapshot{ClusterId: "cluster", Hosts: []*statepb.HostRecord{host}, JoinTokens: []*statepb.JoinToken{token}, RemovedJobIds: []string{"removed"}}
+	expected.Cleanups = []*gangpb.Job{{Id: "removed"}}
+	changes = append(changes, &statepb.Change{Cleanup: expected.Cleanups[0]}, &statepb.Change{Cleanup: &gangpb.Job{Id: "ended"}}, &statepb.Change{EndedCleanup: "ended"})
 	for index := range 8 {
 		final := newJobChange(strconv.Itoa(index), 400<<10)
 		changes = append(changes, newJobChange(strconv.Itoa(index), 1), final)
