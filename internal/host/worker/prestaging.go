@@ -39,6 +39,9 @@ func (j *job) listPrestagedMembers() []*member {
 // scanForPrestaging runs twice, around an observation. Both are skipped after the first scan if earlier captures have already told
 // the memory that keeps changing from the rest. A rank that cannot be scanned is left to the cut.
 func (j *job) scanForPrestaging(current *operation) error {
+	if current.hasFinalScan {
+		return nil
+	}
 	members := j.listPrestagedMembers()
 	current.beginCheckpointSeries(members)
 	current.hasFinalScan = true
