@@ -106,6 +106,10 @@ func (j *job) getDemandLocked(action *sequencer.Action) pacing.Demand {
 }
 
 func (j *job) runAction(ctx context.Context, action *sequencer.Action, current *operation) error {
+	if !action.IsBackground {
+		j.foregroundActionCount.Add(1)
+		defer j.foregroundActionCount.Add(-1)
+	}
 	switch action.Kind {
 	case sequencer.FreezeRanks:
 		if action.Operation == 0 {

@@ -41,11 +41,12 @@ func (j *job) newDiskGuard(spec *gangpb.JobSpec) diskspace.AdmitFunc {
 }
 
 // newVolumeGuard is newDiskGuard for the writes to the host's volume. They hold no lock that a save needs, so they can wait for its commit.
+// None waits while an action waits for the ranks, because that commit may depend on the action.
 func (j *job) newVolumeGuard(spec *gangpb.JobSpec) diskspace.AdmitFunc {
 	if spec.IsBatch() {
 		return j.newDiskGuard(spec)
 	}
-	return diskspace.NewWaitingGuard(j.ctx, j.directory, diskspace.MPI, j.config.Store.ReclaimSpace)
+	return diskspace.NewWaitingGuard(j.ctx, j.directory, diskspace.MPI, j.config.Store.ReclaimSpace, func() bool { return j.foregroundActionCount.Load() > 0 })
 }
 
 // newDirectoryWriteFunc gives a batch job that has changed no file its input as its output, from which the leader learns that.

@@ -75,6 +75,8 @@ type job struct {
 	replicas atomic.Pointer[replicaTable]
 	// outsideWrites closes when the ranks are killed.
 	outsideWrites writeFence
+	// foregroundActionCount counts the running actions that may wait for a rank, such as a freeze.
+	foregroundActionCount atomic.Int32
 	// actions counts the running actions.
 	actions sync.WaitGroup
 	// stopped is set once the ranks are killed. Only the owner of the ranks uses it.

@@ -54,12 +54,13 @@ type AdmitFunc = func(byteCount int, getUnsavedBytes func() uint64) error
 // NewGuard returns the AdmitFunc of one writer, which is safe for concurrent use. Its error wraps
 // ErrReserved. directory is on the disk that the writer uses.
 func NewGuard(directory string, class Class) AdmitFunc {
-	return NewWaitingGuard(context.Background(), directory, class, nil)
+	return NewWaitingGuard(context.Background(), directory, class, nil, nil)
 }
 
 // NewWaitingGuard is NewGuard, but delays a write for up to maxSaveWait if only saves in progress have taken its space.
 // reclaimSpace, which may be nil, frees what it can and returns the bytes that their commits will free.
-func NewWaitingGuard(ctx context.Context, directory string, class Class, reclaimSpace func() (pendingBytes uint64)) AdmitFunc {
+// A delayed write goes ahead once isAwaited returns true.
+func NewWaitingGuard(ctx context.Context, directory string, class Class, reclaimSpace func() (pendingBytes uint64), isAwaited func() bool) AdmitFunc {
 	var writtenBytes atomic.Uint64
 	var growth growthMeter
 	return func(byteCount int, getUnsavedBytes func() uint64) error {
@@ -82,7 +83,10 @@ func NewWaitingGuard(ctx context.Context, directory string, class Class, reclaim
 			return err
 		}
 		for deadline := time.Now().Add(maxSaveWait); ; {
-			if mayFit, err := checkUsage(reclaimSpace()); err == nil || !mayFit || time.Now().After(deadline) || retry.Sleep(ctx, savePollInterval) != nil {
+			switch mayFit, err := checkUsage(reclaimSpace()); {
+			case err == nil || mayFit && isAwaited():
+				return nil
+			case !mayFit || time.Now().After(deadline) || retry.Sleep(ctx, savePollInterval) != nil:
 				return err
 			}
 		}
