@@ -43,7 +43,7 @@ test: setup build ## Run all tests; those that start VMs need root
 	go test -json -count 1 -timeout 30m ./test/e2e | $(CHECK_SKIPS) && exit $$exit_code
 
 test-regression: setup build build/gang-31b3b2c build/gang-2566f39d ## Run the reproducer of each known bug; needs root; takes REGRESSION_FLAGS
-	@scripts/setup-packages etcd-server etcd-client
+	@scripts/setup-packages etcd-server etcd-client python3-h5py
 	GANG=$(CURDIR)/bin/gang OLD_GANG=$(CURDIR)/build/gang-31b3b2c PREVIOUS_GANG=$(CURDIR)/build/gang-2566f39d GANG_SOURCE=$(CURDIR) go run ./test/regression $(REGRESSION_FLAGS)
 
 test-regression-idle: REGRESSION_FLAGS += -idle-machine -cpu-count 16

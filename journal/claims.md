@@ -70,6 +70,8 @@ An independent test (model-labelled) found these within 20 minutes. Most have a 
 It found 13 bugs in 35 minutes. Four were regressions from 2566f39d: [a nested job lacked a directory](bug-nested-job-lacks-lost-directory.md), a replay [hid an old directory](bug-replay-keeps-files-of-removed-directory.md) and [kept a claim](bug-replayed-lock-directory-is-never-released.md), and [a second lock gave a false conflict](bug-second-lock-causes-false-conflict.md).
 In the others a claim was missing or insufficient, where 2566f39d has none and is wrong too. Removing the claims for locks would therefore fix at most one, and lose the updates that they protect, so they stay.
 
+Reading the caller's path raised a miss in a live base from 144, 185 and 248 µs to 304, 352 and 412 µs. Those are three alternating runs of 5,000 lookups, on four CPUs of a loaded machine.
+
 ## Without a leader
 
 Ranks must run on without the managers. So after 10 s a call proceeds, and further ones do not wait until the leader answers. The conflicts of [locked updates](locked-updates.md) and of renames then apply.

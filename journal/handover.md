@@ -98,3 +98,5 @@ The writer [now links it](bug-renamed-hard-link-is-separated.md), and all operat
 | After the host had replaced one of two hard links, a cached name led to the other | The server recalls the directory's lease |
 | The rename of a directory kept the other names of its files for the job | They get its sequence |
 | A file with the size and time of a superseded one outlived its removal | The listing says that the job has removed such a version |
+
+After these fixes, seeds 0 to 999 of the first test pass, on tmpfs.

@@ -42,3 +42,13 @@ overloaded, so only the first row shows a difference. 100,000 files did not fini
 | One further file after those | 0.49, 0.41, 0.50 s | 0.58, 0.43, 0.43 s |
 
 Each publication saves the record once more, and creates a sentinel in each directory. The record has 8 bytes for each file of the newest publication, so above about 500 files it is a visible file on ext4.
+
+Deleting the record in a second step, in three alternating runs on four CPUs of a loaded machine:
+
+| Case | Before | After |
+|---|---|---|
+| `sbatch --wait` of a job that writes one file (mean of 10) | 247, 258, 244 ms | 355, 320, 312 ms |
+| An array of 60 such tasks | 6.2, 6.4, 5.1 s | 6.3, 6.0, 6.2 s |
+
+One `sbatch` job that creates and publishes 100,000 files on tmpfs took 131 s with 2566f39d and 152 s now, in one run of both side by side. With either, each later job in that directory took 1.6 to 1.7 s, and the array 72 to 74 s.
+By reading, every transfer searches the marked directories for obsolete output. That was not changed.
