@@ -39,6 +39,7 @@ It finds no chain in which one move needs the room of another.
 although it fits, and that no queued job starts on a host that a blocked recovery can use. The previous code fails 8 of its 25 seeds, 6 of them by overtaking. The result passes 750.
 
 - 3 of 500 seeds showed an older defect. A recovering job's held slots canceled a waiting job's standby in every pass, after it had kept a third job from those slots. Only a real placement cancels one now.
+- A tester of the change found that [a blocked recovery took the slots of a job in its handover](bug-drain-gives-slots-to-recovery.md).
 - The first reservation for a handover counted the destinations of the job's own move twice. The simulation's check of capacity caught it.
 
 ## Time of one pass

@@ -100,62 +100,89 @@ func (c *Core) protectRecoveries(cluster *scheduler.Cluster, waiting []*job) {
 	c.defragmentSlots(cluster)
 }
 
-// recoverJobs places the jobs that can restart, and leaves the held slots of the others reserved in cluster. It returns a
-// copy without those holds, which keep one job's lost ranks off the slots of another job's survivors only while others are free.
+// recoverJobs places the jobs that can restart, and leaves the held slots of the others reserved in cluster. A job gets
+// another's held slots only if it has a higher priority, or the other cannot use them now. The result is a copy of cluster
+// without such holds.
 func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (unheld *scheduler.Cluster) {
 	slices.SortStableFunc(jobs, c.comparePriorities)
 	unheld = cluster.Clone()
 	for _, j := range jobs {
 		cluster.Reserve(c.listHeldSlots(j), j.getDemand())
 	}
+	var remaining []*job
+	for index, j := range jobs {
+		if c.isRestartDelayed(j) {
+			c.blockQueue(cluster, j)
+			unheld.Reserve(c.listHeldSlots(j), j.getDemand())
+		} else if blockingReason := c.findBlockingReason(j); blockingReason != "" {
+			c.setWaitReason(j, blockingReason)
+		} else if c.tryRestart(j, cluster, cluster, unheld) != nil {
+			remaining = append(remaining, j)
+		}
+		if index+1 == len(jobs) || c.comparePriorities(j, jobs[index+1]) != 0 {
+			c.recoverInHeldSlots(cluster, unheld, remaining)
+			remaining = nil
+		}
+	}
+	return unheld
+}
+
+// isRestartDelayed reports whether the recovering job waits for a few seconds, whatever slots there are.
+func (c *Core) isRestartDelayed(j *job) bool {
+	if slices.ContainsFunc(j.record.GetPreviousHosts(), c.isHostAbsent) {
+		// The back-off is for failures that may repeat, and the next incarnation will not use that host.
+		j.startAt = min(j.startAt, j.waitingSince+coalescingDelay)
+	}
+	if !c.hasReached(j.startAt) {
+		return true
+	}
+	index := slices.IndexFunc(j.record.GetPreviousHosts(), c.isAwaited)
+	if index >= 0 {
+		c.setWaitReason(j, fmt.Sprintf("waiting to hear from host %s", j.record.GetPreviousHosts()[index]))
+	}
+	return index >= 0
+}
+
+// tryRestart starts the job if it fits in candidate, which is one of cluster and unheld, and charges both.
+func (c *Core) tryRestart(j *job, candidate, cluster, unheld *scheduler.Cluster) error {
+	request, heldSlots := c.buildRequest(j), c.listHeldSlots(j)
+	if j.restartHosts != nil {
+		request.PreviousHosts = j.restartHosts
+	}
+	cluster.Release(heldSlots, request.Demand)
+	hosts, err := c.placeRestart(candidate, j, request)
+	if err != nil {
+		cluster.Reserve(heldSlots, request.Demand)
+		return err
+	}
+	cluster.ReservePlacement(hosts, request)
+	unheld.ReservePlacement(hosts, request)
+	c.startJob(j, hosts)
+	return nil
+}
+
+// recoverInHeldSlots takes jobs of one priority that do not fit in cluster. Those that do not fit in unheld either preempt others if they can.
+func (c *Core) recoverInHeldSlots(cluster, unheld *scheduler.Cluster, jobs []*job) {
 	var placed []scheduler.PlacedJob
 	for _, j := range jobs {
-		if slices.ContainsFunc(j.record.GetPreviousHosts(), c.isHostAbsent) {
-			// The back-off is for failures that may repeat, and the next incarnation will not use that host.
-			j.startAt = min(j.startAt, j.waitingSince+coalescingDelay)
-		}
-		if !c.hasReached(j.startAt) {
-			c.blockQueue(cluster, j)
-			continue
-		}
-		if index := slices.IndexFunc(j.record.GetPreviousHosts(), c.isAwaited); index >= 0 {
-			c.setWaitReason(j, fmt.Sprintf("waiting to hear from host %s", j.record.GetPreviousHosts()[index]))
-			c.blockQueue(cluster, j)
-			continue
-		}
-		if blockingReason := c.findBlockingReason(j); blockingReason != "" {
-			c.setWaitReason(j, blockingReason)
-			continue
-		}
-		request := c.buildRequest(j)
-		if j.restartHosts != nil {
-			request.PreviousHosts = j.restartHosts
-		}
-		cluster.Release(c.listHeldSlots(j), request.Demand)
-		hosts, err := c.placeRestart(cluster, j, request)
-		if err != nil {
-			hosts, err = c.placeRestart(unheld, j, request)
-		}
+		err := c.tryRestart(j, unheld, cluster, unheld)
 		if err == nil {
-			cluster.ReservePlacement(hosts, request)
-			unheld.ReservePlacement(hosts, request)
-			c.startJob(j, hosts)
 			placed = nil
 			continue
 		}
 		if placed == nil {
 			placed = c.listPlacedJobs()
 		}
-		if victimIDs := c.selectVictims(cluster, placed, j, request); len(victimIDs) > 0 {
+		released := cluster.Clone()
+		released.Release(c.listHeldSlots(j), j.getDemand())
+		if victimIDs := c.selectVictims(released, placed, j, c.buildRequest(j)); len(victimIDs) > 0 {
 			c.setWaitReason(j, c.preemptJobs(j, victimIDs))
 			placed = nil
 		} else {
 			c.setWaitReason(j, c.mentionFullDisks(err.Error()))
 		}
-		cluster.Reserve(c.listHeldSlots(j), request.Demand)
 		c.recordShortage(cluster, j)
 	}
-	return unheld
 }
 
 // selectVictims returns the IDs of those of placed that j must preempt for request to fit in cluster, or nil.

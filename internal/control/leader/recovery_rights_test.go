@@ -261,3 +261,33 @@ func TestLaunchWaitsForASilentHostAsLongAsItHasTaken(t *testing.T) {
 	h.advance(5 * time.Second)
 	h.expectJob(job, "recovering", 2, "")
 }
+
+func TestBlockedRecoveryTakesNoSlotsOfAJobThatCanRestart(t *testing.T) {
+	for name, endIncarnation := range map[string]func(*harness, *gangpb.Job){
+		"handover": func(h *harness, job *gangpb.Job) {
+			h.check(h.core.SetDraining(job.GetCoordinator(), true))
+			h.flush()
+			h.completeSuspension(job)
+		},
+		"restart": func(h *harness, job *gangpb.Job) {
+			h.check(h.core.RequestRestart(job.GetCoordinator(), &gangpb.RequestRestartRequest{Job: getFence(job), Reason: "a stream was reset"}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newUnevenHarness(t, 1, 1, 1, 0)
+			older, filler := h.run(newShapedSpec(1, 1, "fast")), h.run(newShapedSpec(1, 1, "host-1"))
+			newer := h.run(newShapedSpec(1, 1, "host-1|host-2"))
+			h.commitOutput(filler, success)
+			h.check(h.moveRanks(newer, "host-1", 0))
+			// No move can make room for the older job.
+			h.submit(newShapedSpec(1, 1, "host-2"))
+			h.crash("host-0")
+			h.advance(time.Second)
+			h.completeCopies()
+			endIncarnation(h, h.getJob(newer.GetId()))
+			h.advance(time.Second)
+			h.expectJob(newer, "recovering", 2, "")
+			h.expectJob(older, "recovering", 1, "placeable ranks")
+		})
+	}
+}
