@@ -96,3 +96,27 @@ func TestFastOpenConnectsNoSocket(t *testing.T) {
 		}
 	}
 }
+
+func TestAcceptedSessionHasNoKeepalive(t *testing.T) {
+	t.Parallel()
+	job := newCluster(t, 2, 0, 1).jobs[0]
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: loopbackAddress.AsSlice()})
+	checkNoError(t, err)
+	defer listener.Close()
+	go func() {
+		if s, err := job.dialSession(t.Context(), Location{Host: "peer", Address: listener.Addr().String()}); err == nil {
+			job.pool.put(Location{Host: "peer"}, s)
+		}
+	}()
+	conn, err := listener.AcceptTCP()
+	checkNoError(t, err)
+	defer conn.Close()
+	_, _, err = acceptSession(t.Context(), conn, job.host.findJob)
+	checkNoError(t, err)
+	descriptor, err := duplicateDescriptor(conn)
+	checkNoError(t, err)
+	defer closeDescriptors(descriptor)
+	if value := getIntOption(descriptor, unix.SO_KEEPALIVE); value != 0 {
+		t.Errorf("SO_KEEPALIVE is %d, expected 0", value)
+	}
+}

@@ -71,6 +71,10 @@ func acceptSession(ctx context.Context, conn *net.TCPConn, findJob func(jobKey) 
 		if s.secret = job.config.Secret; !hmac.Equal(tag, s.advanceTag(body)) {
 			return errAuthentication
 		}
+		// The session ends with its job. A keepalive would end it in an outage, perhaps with a set-up request on its way, which cannot be repeated.
+		if err := conn.SetKeepAlive(false); err != nil {
+			return err
+		}
 		return s.send(job.buildHello())
 	})
 	return s, job, err
