@@ -147,3 +147,20 @@ func TestFailedDiskIsReplacedByMemoryBeforeItIsAvoided(t *testing.T) {
 	_, err = file.WriteAt([]byte("more"), 4)
 	checkError(t, err, unix.EIO)
 }
+
+func TestRecoveredDiskGetsTheFileWithoutAnotherWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := NewDisk(4)
+		file := createFile(t, disk)
+		defer file.Close()
+		release := abandonChange(t, disk)
+		_, err := file.WriteAt([]byte("data"), 0)
+		checkError(t, err, nil)
+		time.Sleep(time.Minute)
+		release()
+		time.Sleep(2 * flushRetryDelay)
+		if onDisk, _ := os.ReadFile(file.Name()); string(onDisk) != "data" {
+			t.Errorf("the disk has %q, expected %q", onDisk, "data")
+		}
+	})
+}

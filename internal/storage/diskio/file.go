@@ -15,6 +15,8 @@ const (
 	// time the leader has moved or restarted every job that could run elsewhere.
 	writeRetryDelay = 100 * time.Millisecond
 	maxWriteWait    = 10 * time.Minute
+	// flushRetryDelay separates the attempts to write what a fault has left in memory.
+	flushRetryDelay = time.Second
 	// maxDeferredWriteBytes is the size up to which a second copy costs less than the switch to the thread that writes to the disk.
 	maxDeferredWriteBytes = 32 << 10
 )
@@ -32,8 +34,9 @@ type File struct {
 	// file is nil until the disk has allowed its creation.
 	file     atomic.Pointer[os.File]
 	isClosed atomic.Bool
-	// mu serializes the changes of overlay.
-	mu sync.Mutex
+	// mu serializes the changes of overlay, and guards isFlushScheduled.
+	mu               sync.Mutex
+	isFlushScheduled bool
 }
 
 // CreateFile returns the empty file that create opens. If the disk is faulty, a later write calls create again. name is for errors.
@@ -107,13 +110,11 @@ func (f *File) writeBesideOverlay(data []byte, offset int64) error {
 	if f.isClosed.Load() {
 		return os.ErrClosed
 	}
+	defer f.scheduleFlushLocked()
 	if f.prefersMemory(data) && f.overlay.WriteAt(data, offset) == nil {
 		return nil
 	}
-	err := f.createOnDisk()
-	if err == nil {
-		err = f.overlay.Flush(f.writeToDisk)
-	}
+	err := f.flushLocked()
 	if err == nil {
 		err = f.writeToDisk([]Chunk{{data, offset}})
 	}
@@ -121,6 +122,28 @@ func (f *File) writeBesideOverlay(data []byte, offset int64) error {
 		return nil
 	}
 	return err
+}
+
+func (f *File) flushLocked() error {
+	if err := f.createOnDisk(); err != nil {
+		return err
+	}
+	return f.overlay.Flush(f.writeToDisk)
+}
+
+// scheduleFlushLocked brings the disk up to date after a fault even if no write follows, because others may read the file by its name.
+func (f *File) scheduleFlushLocked() {
+	if f.DefersSmallWrites || f.isFlushScheduled || f.overlay.IsEmpty() {
+		return
+	}
+	f.isFlushScheduled = true
+	time.AfterFunc(flushRetryDelay, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.isFlushScheduled = false; !f.overlay.IsEmpty() && f.flushLocked() != nil {
+			f.scheduleFlushLocked()
+		}
+	})
 }
 
 // ReadAt fills data with bytes that were written. It waits for the disk, which has the only copy of its part.
@@ -184,6 +207,9 @@ func (f *File) Close() error {
 	f.isClosed.Store(true)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.isFlushScheduled && !f.overlay.IsEmpty() {
+		_ = f.flushLocked() // The disk may still be faulty.
+	}
 	f.overlay.DiscardAll()
 	if file := f.file.Load(); file != nil {
 		return f.disk.RunCleanup(file.Close)
