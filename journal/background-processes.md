@@ -57,4 +57,5 @@ charge every program that uses them. One more sample follows the answer, for a t
 
 - An idle server whose event loop has a timeout, or that catches `SIGALRM`, fails the job like a monitor.
 - A daemon that computes without end holds the job until its time limit.
-- An idle server is killed even if ranks in other VMs still run and would call it later, as before.
+- An idle server is killed even if ranks in other VMs still run and would call it later: `test/regression/leads/idle-server-is-killed-early`. Keeping it until all ranks have exited would decide that case.
+  But a VM without its main process can be neither frozen nor restored, so the job would save no checkpoint and be held. It needs an image without a main process, or a main process that stays as a placeholder. Neither was built.
