@@ -4,21 +4,41 @@ import (
 	"bytes"
 	"hash/crc64"
 	"slices"
+	"strings"
 )
 
 // The stream of a job script merges those of its steps' tasks, in another order in each replay. So its lines are matched by their
 // contents. A line whose text was printed with other numbers is a revision or another task's line. It is withheld, and is printed
 // once the line that it seemed to revise has come too. See journal/bug-script-pipe-loses-and-repeats-lines.md.
 
-// lineIdentity has the checksums of one line, with and without its numbers.
+const digits, numberSeparators = "0123456789", ".:-/"
+
+// lineIdentity has the checksums of one line, with and without its numbers. The latter includes the result of findTaskNumber.
 type lineIdentity struct{ checksum, textChecksum uint64 }
 
 func identifyLine(line []byte) lineIdentity {
-	identity := lineIdentity{checksum: crc64.Checksum(line, checksumTable)}
+	identity := lineIdentity{checksum: crc64.Checksum(line, checksumTable), textChecksum: crc64.Checksum(findTaskNumber(line), checksumTable)}
 	for text := range bytes.FieldsFuncSeq(line, isNumberOrPadding) {
 		identity.textChecksum = crc64.Update(identity.textChecksum, checksumTable, text)
 	}
 	return identity
+}
+
+// findTaskNumber returns the number by which a task probably labels line, or nil. It is the first short integer that another number
+// follows. A date, a time of day and a fraction each count as one number that is no integer.
+func findTaskNumber(line []byte) []byte {
+	const maxDigitCount = 4
+	var candidate []byte
+	for field := range bytes.FieldsFuncSeq(line, func(character rune) bool { return !strings.ContainsRune(digits+numberSeparators, character) }) {
+		switch number := bytes.Trim(field, numberSeparators); {
+		case len(number) == 0:
+		case candidate != nil:
+			return candidate
+		case len(number) <= maxDigitCount && !bytes.ContainsAny(number, numberSeparators):
+			candidate = number
+		}
+	}
+	return nil
 }
 
 type numberedLine struct {

@@ -50,6 +50,9 @@ func TestMergedOutputEndsWithTheSurvivingHistory(t *testing.T) {
 	for _, test := range []struct{ name, first, replay, expected string }{
 		{"other numbers earlier", "t=9\na\n", "t=1\na\nt=2\nb\nc\nd\ne\n", "t=9\na\nt=2\nb\nc\nd\ne\n"},
 		{"other numbers at the end", "a\nx=1\n", "a\nx=2\nend\n", "a\nx=1\nend\n!x=2\nend\n"},
+		{"another task", "task 0 step 1\n", "task 1 step 1\ntask 1 step 2\ntask 0 step 1\n", "task 0 step 1\ntask 1 step 1\ntask 1 step 2\n"},
+		{"another task with times", "0: t=1.5\n", "1: t=1.6\n0: t=1.7\na\nb\nc\nd\ne\n", "0: t=1.5\n1: t=1.6\na\nb\nc\nd\ne\n"},
+		{"another time of day", "12:03:44 took 9 ms\n", "12:04:10 took 8 ms\na\nb\nc\nd\ne\n", "12:03:44 took 9 ms\na\nb\nc\nd\ne\n"},
 		{"other text", "a\nerror\n", "a\nresult\n", "a\nerror\nresult\n!result\n"},
 		{"prefix", "x=1\nx=2\nx=3\n", "x=1\nx=2\n", "x=1\nx=2\nx=3\n!x=2\n"},
 		{"after an incomplete line", "a\n41", "a\n42\n", "a\n41!\n42\n"},
