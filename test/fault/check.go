@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -55,6 +56,8 @@ type jobHistory struct {
 	shape                                 Shape
 	statuses, operations, steps, products []Record
 	exit                                  *Exit
+	// lifetime lasts from the submission until the exit.
+	lifetime Period
 }
 
 type checker struct {
@@ -63,6 +66,8 @@ type checker struct {
 	jobs             map[int]*jobHistory
 	// hosts are those that have an observer.
 	hosts []string
+	// gaps are the periods in which some observer took no sample, in the order of time.
+	gaps []Period
 }
 
 // Check judges a complete history, which is in the order of time.
@@ -85,6 +90,7 @@ func Check(records []Record) *Report {
 	}
 	c.checkAccounts()
 	c.measureFaults()
+	c.GapTime = Period{0, math.MaxInt64}.measureOverlap(c.gaps)
 	return &c.Report
 }
 
@@ -102,9 +108,13 @@ func (c *checker) getJob(number int) *jobHistory {
 func (c *checker) addRecord(record Record) {
 	switch {
 	case record.Submit != nil:
-		c.getJob(record.Submit.Job).shape = record.Submit.Shape
+		job := c.getJob(record.Submit.Job)
+		job.shape, job.lifetime = record.Submit.Shape, Period{record.Time, math.MaxInt64}
 	case record.Exit != nil:
-		c.getJob(record.Exit.Job).exit = record.Exit
+		job := c.getJob(record.Exit.Job)
+		job.exit, job.lifetime.EndTime = record.Exit, record.Time
+	case record.Gap != nil:
+		c.addGap(*record.Gap)
 	case record.Status != nil:
 		job := c.getJob(record.Status.Job)
 		job.statuses = append(job.statuses, record)
@@ -159,7 +169,7 @@ func (c *checker) checkOutput(job *jobHistory) {
 		c.RefusedJobCount++
 	case job.exit.Code != 0:
 		c.addViolation(PromiseOutput, "job %d exited with code %d: %s", job.number, job.exit.Code, job.exit.Stderr)
-	case len(job.steps) == 0:
+	case len(job.steps) == 0 && !c.mayBeUnobserved(job):
 		c.addViolation(PromiseOutput, "job %d succeeded, but no observer saw it run", job.number)
 	default:
 		c.JobCount++
@@ -171,6 +181,11 @@ func (c *checker) checkOutput(job *jobHistory) {
 			}
 		}
 	}
+}
+
+// mayBeUnobserved reports whether the gaps during the job's lifetime cover half of the time that its steps take at least.
+func (c *checker) mayBeUnobserved(job *jobHistory) bool {
+	return 2*job.lifetime.measureOverlap(c.gaps) > time.Duration(job.shape.StepCount)*job.shape.StepDuration
 }
 
 // checkConstraint requires that neither a client nor an observer saw the job on a host outside its constraint.

@@ -122,6 +122,17 @@ func (s *script) silence(host string, seconds int) *script {
 	return s.add(Record{Fault: &Fault{Kind: "outage", Hosts: []string{host}, MinWait: 20 * time.Second, EndTime: endTime}}).wait(seconds - 1)
 }
 
+// stallObserver lets seconds pass without a sample.
+func (s *script) stallObserver(seconds int) *script {
+	startTime := s.getTime()
+	return s.wait(seconds).add(Record{Gap: &Period{startTime, s.getTime()}})
+}
+
+func (s *script) setStepCount(stepCount int) *script {
+	s.records[0].Submit.Shape.StepCount = stepCount
+	return s
+}
+
 func (s *script) wait(seconds int) *script {
 	for range seconds {
 		s.add(Record{})
@@ -272,6 +283,14 @@ func TestCheck(t *testing.T) {
 		"rollback after the wait":          {newScript().run("a", 0, 5).silence("a", 20).place(2, "b").run("b", 0, 10).exit("result"), nil},
 		"stall after an outage":            {newScript().run("a", 0, 5).silence("a", 10).wait(31).run("a", 5, 10).exit("result"), []Promise{PromiseRecovery}},
 		"no observer":                      {newScript().exit("result"), []Promise{PromiseOutput}},
+		"job within a gap":                 {newScript().setStepCount(10).stallObserver(6).exit("result"), nil},
+		"other file within a gap":          {newScript().setStepCount(10).stallObserver(6).exit("other"), []Promise{PromiseOutput}},
+		"unseen job with a short gap":      {newScript().setStepCount(10).stallObserver(4).wait(6).exit("result"), []Promise{PromiseOutput}},
+		"restart seen after a gap":         {newScript().run("a", 0, 20).fail("a").stallObserver(7).place(2, "b").run("b", 15, 30).exit("result"), nil},
+		"restart long after a gap":         {newScript().run("a", 0, 20).fail("a").stallObserver(7).wait(4).place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"gap long after the fault":         {newScript().run("a", 0, 20).fail("a").wait(5).stallObserver(7).place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"restart without a fault in a gap": {newScript().run("a", 0, 20).stallObserver(7).place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"gap after an outage":              {newScript().run("a", 0, 5).silence("a", 10).stallObserver(31).run("a", 5, 10).exit("result"), nil},
 		"too many VMs":                     {newScript().run("a", 0, 1).add(Record{Usage: &Usage{VMCount: 3, SlotCount: 2}}).exit("result"), []Promise{PromiseCapacity}},
 		"published products":               {newScript().run("a", 0, 1).see(SourceDirectory, "x", "x").see(SourceMessage, "x", "x").see(SourceEnd, "x", "x").exit("result"), nil},
 		"message before its data":          {newScript().run("a", 0, 1).see(SourceMessage, "x", "").see(SourceEnd, "x", "x").exit("result"), []Promise{PromisePublication}},

@@ -408,6 +408,7 @@ func (c *cluster) checkHistory() *Report {
 }
 
 func (c *cluster) readHistory() []Record {
+	requireSuccess(c.t, c.history.Flush())
 	records, err := ReadHistories(filepath.Join(c.recordDirectory, "history.jsonl"))
 	requireSuccess(c.t, err)
 	return records

@@ -13,7 +13,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -32,6 +31,8 @@ type Record struct {
 	Fault     *Fault        `json:"fault,omitempty"`
 	Product   *Product      `json:"product,omitempty"`
 	Account   *Account      `json:"account,omitempty"`
+	// Gap is a period in which an observer took no sample, because it was not scheduled or was blocked.
+	Gap *Period `json:"gap,omitempty"`
 }
 
 // Submit is the start of an attached `gang run`. Jobs are identified by the recorder's own numbers.
@@ -147,31 +148,28 @@ type History struct {
 	// GetTime reads the history's clock.
 	GetTime func() time.Duration
 
-	mu   sync.Mutex
-	file *os.File
-	err  error
+	writer queuedWriter
 }
 
 // OpenHistory opens the file at path for appending.
 func OpenHistory(path string, getTime func() time.Duration) (*History, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	return &History{GetTime: getTime, file: file}, err
+	return &History{GetTime: getTime, writer: queuedWriter{file: file}}, err
 }
 
-// Append writes record, with the current time unless it has one. Close returns the first error.
+// Append queues record, with the current time unless it has one. It never waits for the file.
 func (h *History) Append(record Record) {
 	record.Time = cmp.Or(record.Time, h.GetTime())
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.err = cmp.Or(h.err, json.NewEncoder(h.file).Encode(record))
+	if err := json.NewEncoder(&h.writer).Encode(record); err != nil {
+		panic(fmt.Sprintf("encode the record %+v: %v", record, err))
+	}
 }
 
-// Close closes the file.
-func (h *History) Close() error {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return errors.Join(h.err, h.file.Close())
-}
+// Flush returns once the file has all appended records, with the first error of a write.
+func (h *History) Flush() error { return h.writer.Flush() }
+
+// Close flushes and closes the file.
+func (h *History) Close() error { return h.writer.Close() }
 
 // ReadHistories merges the files at paths in the order of time.
 func ReadHistories(paths ...string) ([]Record, error) {

@@ -47,7 +47,7 @@ func (c *checker) checkIsolation(job *jobHistory, rollbacks []rollback) {
 	restarts := job.listRestarts()
 	for _, r := range restarts {
 		isRequested := slices.ContainsFunc(job.operations, func(record Record) bool {
-			return record.Operation.Name == OperationRestart && record.Operation.StartTime <= r.time && r.time <= record.Time+detectionPeriod
+			return record.Operation.Name == OperationRestart && record.Operation.StartTime <= r.time && r.time <= c.getDeadline(record.Time, detectionPeriod)
 		})
 		if !isRequested && !slices.ContainsFunc(c.faults, func(fault Record) bool { return c.isAffected(job, fault, r, rollbacks) }) {
 			c.addViolation(PromiseIsolation, "job %d restarted at %v with no fault on its hosts that outlasted its wait: %s", job.number, r.time, job.getStatus(r.time).Reason)
@@ -57,7 +57,7 @@ func (c *checker) checkIsolation(job *jobHistory, rollbacks []rollback) {
 	for _, r := range rollbacks {
 		var endedCount uint64
 		for _, other := range restarts {
-			if other.time <= r.time+detectionPeriod {
+			if other.time <= c.getDeadline(r.time, detectionPeriod) {
 				endedCount = other.last
 			}
 		}
@@ -73,10 +73,10 @@ func (c *checker) isAffected(j *jobHistory, fault Record, r restart, rollbacks [
 	if fault.Fault.IsLatent {
 		return j.hasReadDamage(fault, r)
 	}
-	if !isInEffect(fault, r.time) || !isWaitOver(fault, r.time) || len(fault.Fault.Hosts) == 0 {
+	if !c.isInEffect(fault, r.time) || !isWaitOver(fault, r.time) || len(fault.Fault.Hosts) == 0 {
 		return false
 	}
-	startTime, endTime := fault.Time-switchoverPeriod, min(r.time, fault.Fault.EndTime+switchoverPeriod)
+	startTime, endTime := fault.Time-switchoverPeriod, min(r.time, c.getDeadline(fault.Fault.EndTime, switchoverPeriod))
 	// A client that watches a paused leader misses statuses, so the observers' evidence counts too.
 	// It ends at the first rollback since the fault, because later steps show a new placement.
 	stepEndTime := endTime
@@ -99,8 +99,8 @@ func (c *checker) isAffected(j *jobHistory, fault Record, r restart, rollbacks [
 	return isEveryHostFaulty || fault.Fault.includesAny(holders)
 }
 
-func isInEffect(fault Record, now time.Duration) bool {
-	return fault.Time <= now && now <= fault.Fault.EndTime+detectionPeriod
+func (c *checker) isInEffect(fault Record, now time.Duration) bool {
+	return fault.Time <= now && now <= c.getDeadline(fault.Fault.EndTime, detectionPeriod)
 }
 
 func (f *Fault) includes(host string) bool { return slices.Contains(f.Hosts, host) }

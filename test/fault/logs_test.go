@@ -36,7 +36,7 @@ type logServer struct {
 
 	mu sync.Mutex
 	// file receives the lines of all nodes.
-	file *os.File
+	file *queuedWriter
 	// trigger must not wait for a node.
 	trigger   func(logRecord)
 	leader    string
@@ -54,7 +54,7 @@ func startLogServer(t *testing.T, mountPoint, outputPath string) *logServer {
 	file, err := os.Create(outputPath)
 	requireSuccess(t, err)
 	requireSuccess(t, os.MkdirAll(mountPoint, 0o755))
-	s := &logServer{mountPoint: mountPoint, file: file, eventCounts: map[string]int{}}
+	s := &logServer{mountPoint: mountPoint, file: &queuedWriter{file: file}, eventCounts: map[string]int{}}
 	// go-fuse opens the device without O_CLOEXEC. A node that inherited it would keep the connection
 	// open after this process is killed, and wait forever for its own write.
 	syscall.ForkLock.RLock()
@@ -63,7 +63,7 @@ func startLogServer(t *testing.T, mountPoint, outputPath string) *logServer {
 	requireSuccess(t, errors.Join(err, unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)))
 	t.Cleanup(func() {
 		_ = syscall.Unmount(mountPoint, syscall.MNT_DETACH)
-		file.Close()
+		s.file.Close()
 	})
 	return s
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,9 +23,9 @@ import (
 const (
 	// samplePeriod is shorter than a step, so that every step is seen.
 	samplePeriod = 10 * time.Millisecond
-	// The processes are listed at every scanStride-th sample, and the store at every storeStride-th.
-	scanStride  = 6
-	storeStride = 100
+	// The processes are listed once in scanPeriod, and the store is measured once in storePeriod.
+	scanPeriod  = 55 * time.Millisecond
+	storePeriod = time.Second
 	// maxSampleGap is the most running time that two samples prove. The process may have been stopped in a longer gap.
 	maxSampleGap = 5 * samplePeriod
 	// stoppedStates are the states in /proc/PID/stat of a process that is frozen or in an uninterruptible wait.
@@ -76,28 +78,38 @@ type observedVM struct {
 	runningTime       time.Duration
 }
 
-// Run records the host's steps and usage until ctx ends.
+// Run records the host's steps and usage, and its own gaps, until ctx ends.
 func (o *Observer) Run(ctx context.Context) {
 	o.processes = map[int]*observedVM{}
 	defer o.updateProcesses(nil)
 	o.scanTime = time.Now()
 	ticker := time.NewTicker(samplePeriod)
 	defer ticker.Stop()
-	for sampleCount := 0; ctx.Err() == nil; sampleCount++ {
-		if sampleCount%scanStride == 0 {
+	var storeBytes atomic.Int64
+	var storeObserver sync.WaitGroup
+	defer storeObserver.Wait()
+	// The host's disk may block, and the samples must not wait for it.
+	storeObserver.Go(func() {
+		for isRunning := true; isRunning; isRunning = sleepUnlessStopped(ctx, nil, storePeriod) {
+			storeBytes.Store(MeasureAllocatedBytes(o.StoreDirectory))
+		}
+	})
+	for sampleTime := o.History.GetTime(); ctx.Err() == nil; {
+		if time.Since(o.scanTime) >= scanPeriod {
 			scanTime := time.Now()
 			o.updateProcesses(o.ListProcesses())
 			o.scanTime = scanTime
 		}
-		usage := Usage{Host: o.Host, SlotCount: o.SlotCount, VMCount: o.sampleVMs(), StoreBytes: o.usage.StoreBytes, MaxStoreBytes: o.MaxStoreBytes}
-		if sampleCount%storeStride == 0 {
-			usage.StoreBytes = MeasureAllocatedBytes(o.StoreDirectory)
-		}
+		usage := Usage{Host: o.Host, SlotCount: o.SlotCount, VMCount: o.sampleVMs(), StoreBytes: storeBytes.Load(), MaxStoreBytes: o.MaxStoreBytes}
 		if usage != o.usage {
 			o.usage = usage
 			o.History.Append(Record{Usage: &usage})
 		}
 		<-ticker.C
+		gap := Period{sampleTime, o.History.GetTime()}
+		if sampleTime = gap.EndTime; gap.getDuration() >= minGapDuration {
+			o.History.Append(Record{Time: gap.EndTime, Gap: &gap})
+		}
 	}
 }
 

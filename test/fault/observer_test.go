@@ -1,13 +1,17 @@
 package fault
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -67,4 +71,59 @@ func TestObserverCountsSlots(t *testing.T) {
 	requireSuccess(t, waitUntil("the exit of the init", func() bool { return hasExited(sharedVM.GetInitPID()) }))
 	requireSlotCount("a VM that starts before a killed one is reaped", early, slices.Concat(sharedPIDs, otherPIDs), 3)
 	requireSlotCount("a VM that is first seen after its init has exited", late, sharedPIDs, 0)
+}
+
+// TestBlockedFileDelaysNoRecord appends more than the capacity of a FIFO that has no active reader.
+func TestBlockedFileDelaysNoRecord(t *testing.T) {
+	const recordCount = 50000
+	path := filepath.Join(t.TempDir(), "history")
+	requireSuccess(t, unix.Mkfifo(path, 0o600))
+	reader, err := os.OpenFile(path, os.O_RDWR, 0)
+	requireSuccess(t, err)
+	defer reader.Close()
+	history, err := OpenHistory(path, func() time.Duration { return 0 })
+	requireSuccess(t, err)
+	appended := make(chan struct{})
+	go func() {
+		defer close(appended)
+		for index := range recordCount {
+			history.Append(Record{Time: time.Duration(index)})
+		}
+	}()
+	select {
+	case <-appended:
+	case <-time.After(waitTimeout):
+		t.Fatalf("Append blocked for %v, expected that it never waits for the file", waitTimeout)
+	}
+	decoder := json.NewDecoder(reader)
+	for index := range recordCount {
+		var record Record
+		if err := decoder.Decode(&record); err != nil || record.Time != time.Duration(index) {
+			t.Fatalf("record %d has the time %d (error: %v), expected its index", index, record.Time, err)
+		}
+	}
+	requireSuccess(t, history.Close())
+}
+
+func TestObserverRecordsItsGaps(t *testing.T) {
+	path, startTime := filepath.Join(t.TempDir(), "history"), time.Now()
+	history, err := OpenHistory(path, func() time.Duration { return time.Since(startTime) })
+	requireSuccess(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var stall Period
+	stallOnce := sync.OnceFunc(func() {
+		stall.StartTime = history.GetTime()
+		time.Sleep(minGapDuration)
+		stall.EndTime = history.GetTime()
+		cancel()
+	})
+	(&Observer{History: history, StoreDirectory: t.TempDir(), ListProcesses: func() []int { stallOnce(); return nil }}).Run(ctx)
+	requireSuccess(t, history.Close())
+	records, err := ReadHistories(path)
+	requireSuccess(t, err)
+	if !slices.ContainsFunc(records, func(r Record) bool {
+		return r.Gap != nil && r.Gap.contains(stall.StartTime) && r.Gap.contains(stall.EndTime)
+	}) {
+		t.Errorf("none of %d records is a gap that covers %v", len(records), stall)
+	}
 }

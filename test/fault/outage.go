@@ -22,7 +22,7 @@ func (c *checker) checkStalls(job *jobHistory) {
 	for _, fault := range c.faults {
 		endTime := fault.Fault.EndTime
 		next := slices.IndexFunc(job.steps, func(record Record) bool { return record.Time > endTime })
-		if fault.Fault.MinWait > 0 && next > 0 && job.steps[next].Time > endTime+maxResumeDelay {
+		if fault.Fault.MinWait > 0 && next > 0 && job.steps[next].Time > c.getDeadline(endTime, maxResumeDelay) {
 			c.addViolation(PromiseRecovery, "job %d made its next step %v after the end of the fault %q, expected at most %v",
 				job.number, job.steps[next].Time-endTime, fault.Fault.Kind, maxResumeDelay)
 		}

@@ -24,6 +24,8 @@ type Report struct {
 	// MaxLostIntervals is the most running time that a rollback lost, as a share of the interval.
 	MaxLostIntervals float64
 	PeakStoreBytes   int64
+	// GapTime is for how long some observer took no sample. The checks' deadlines do not count that time.
+	GapTime time.Duration
 	// Faults is indexed by kind.
 	Faults map[string]*FaultStatistics
 }
@@ -114,6 +116,7 @@ func (r *Report) Add(other *Report) {
 	r.RefusedJobCount += other.RefusedJobCount
 	r.FailedOperationCount += other.FailedOperationCount
 	r.RollbackCount += other.RollbackCount
+	r.GapTime += other.GapTime
 	r.MaxLostIntervals = max(r.MaxLostIntervals, other.MaxLostIntervals)
 	r.PeakStoreBytes = max(r.PeakStoreBytes, other.PeakStoreBytes)
 	for name, count := range other.OperationCounts {
@@ -145,8 +148,8 @@ func (r *Report) String() string {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%d\n", kind, s.Count, len(s.Details), len(s.RecoveryTimes), formatQuantiles(s.RecoveryTimes), formatQuantiles(s.Stalls), s.WaitingJobCount)
 	}
 	table.Flush()
-	fmt.Fprintf(&text, "%d faults, %d violations; %d jobs succeeded, %d submissions failed; %d rollbacks lost at most %.2f intervals; operations %v, and %d that failed; largest store %d MiB",
-		faultCount, len(r.Violations), r.JobCount, r.RefusedJobCount, r.RollbackCount, r.MaxLostIntervals, r.OperationCounts, r.FailedOperationCount, r.PeakStoreBytes>>20)
+	fmt.Fprintf(&text, "%d faults, %d violations; %d jobs succeeded, %d submissions failed; %d rollbacks lost at most %.2f intervals; operations %v, and %d that failed; largest store %d MiB; observer gaps %.1f s",
+		faultCount, len(r.Violations), r.JobCount, r.RefusedJobCount, r.RollbackCount, r.MaxLostIntervals, r.OperationCounts, r.FailedOperationCount, r.PeakStoreBytes>>20, r.GapTime.Seconds())
 	if len(r.ProductCounts) > 0 {
 		fmt.Fprintf(&text, "; products %v", r.ProductCounts)
 	}

@@ -74,7 +74,7 @@ func (c *checker) isCopyDestroyed(job *jobHistory, host string, announceTime, no
 	return slices.ContainsFunc(c.faults, func(record Record) bool {
 		fault := record.Fault
 		return fault.DestroysCopies && fault.includes(host) && record.Time <= now &&
-			(announceTime <= fault.EndTime+switchoverPeriod || fault.IsLatent && job.hasExistedAt(record))
+			(announceTime <= c.getDeadline(fault.EndTime, switchoverPeriod) || fault.IsLatent && job.hasExistedAt(record))
 	})
 }
 
