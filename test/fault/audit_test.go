@@ -62,6 +62,8 @@ func listAuditRounds() []auditRound {
 	limitSettings.limit = Resources{Reserved: 6, Batch: 2}
 	rackSettings.hasRacks = true
 	waitingSettings.evictionTimeout = 8 * time.Second
+	defaultTimeoutSettings := getDefaultSettings()
+	defaultTimeoutSettings.evictionTimeout = liveness.DefaultEvictionTimeout
 	return []auditRound{
 		{"changing memory", largeSettings, []Shape{
 			{RankCount: 2, Seed: 31, StepCount: 480, StepDuration: 50 * time.Millisecond, Interval: 20 * time.Second, MemoryMiB: 1280, ChangingPercent: 90},
@@ -78,6 +80,7 @@ func listAuditRounds() []auditRound {
 		{"maintenance", rackSettings, maintenanceShapes, selectKinds("^(agent crash|host power loss|leader .*|rack .*|agent stop|suspension|cancellation.*|preemption)$"), 0},
 		{"limits and managers", limitSettings, slices.Concat(CampaignShapes[1:], batchShapes), selectKinds("leader|manager |quorum|power loss|^agent crash$|suspension|preemption"), 0},
 		{"campaign", getDefaultSettings(), CampaignShapes, faultKinds, 0},
+		{"campaign with default timeouts", defaultTimeoutSettings, CampaignShapes, slices.Concat(faultKinds, grayFaultKinds), 0},
 	}
 }
 

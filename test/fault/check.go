@@ -27,6 +27,8 @@ const (
 	PromiseConstraint  Promise = "constraint"
 	PromiseLimits      Promise = "limits"
 	PromiseRecovery    Promise = "recovery"
+	PromiseTimers      Promise = "timers"
+	PromiseOperations  Promise = "operations"
 	// PromiseCoverage is the test's own: a history that lacks a planned fault or operation shows nothing about it.
 	PromiseCoverage Promise = "coverage"
 	PromiseDiskUse  Promise = "disk use"
@@ -64,15 +66,17 @@ type checker struct {
 	Report
 	faults, accounts []Record
 	jobs             map[int]*jobHistory
-	// hosts are those that have an observer.
-	hosts []string
-	// gaps are the periods in which some observer took no sample, in the order of time.
-	gaps []Period
+	// slotCounts has each host that has an observer.
+	slotCounts map[string]int
+	// changeTimes are those of the statuses, exits, faults and recoveries. recoveryTimes are those of the recoveries.
+	changeTimes, recoveryTimes []time.Duration
+	// observerGaps are in the order of their ends. gaps is their union.
+	observerGaps, gaps []Period
 }
 
 // Check judges a complete history, which is in the order of time.
 func Check(records []Record) *Report {
-	c := &checker{Report: Report{Faults: map[string]*FaultStatistics{}, OperationCounts: map[string]int{}, ProductCounts: map[string]int{}}, jobs: map[int]*jobHistory{}}
+	c := &checker{Report: Report{Faults: map[string]*FaultStatistics{}, OperationCounts: map[string]int{}, ProductCounts: map[string]int{}}, jobs: map[int]*jobHistory{}, slotCounts: map[string]int{}}
 	for _, record := range records {
 		c.addRecord(record)
 	}
@@ -86,6 +90,8 @@ func Check(records []Record) *Report {
 		c.checkLostWork(job, rollbacks)
 		c.checkIsolation(job, rollbacks)
 		c.checkStalls(job)
+		c.checkSlotWaits(job)
+		c.checkOperations(job)
 		c.checkProducts(job)
 	}
 	c.checkAccounts()
@@ -106,7 +112,12 @@ func (c *checker) getJob(number int) *jobHistory {
 }
 
 func (c *checker) addRecord(record Record) {
+	if record.Status != nil || record.Exit != nil || record.Fault != nil || record.IsRecovered {
+		c.changeTimes = append(c.changeTimes, record.Time)
+	}
 	switch {
+	case record.IsRecovered:
+		c.recoveryTimes = append(c.recoveryTimes, record.Time)
 	case record.Submit != nil:
 		job := c.getJob(record.Submit.Job)
 		job.shape, job.lifetime = record.Submit.Shape, Period{record.Time, math.MaxInt64}
@@ -141,9 +152,7 @@ func (c *checker) addRecord(record Record) {
 		c.accounts = append(c.accounts, record)
 	case record.Usage != nil:
 		c.checkUsage(record.Time, record.Usage)
-		if !slices.Contains(c.hosts, record.Usage.Host) {
-			c.hosts = append(c.hosts, record.Usage.Host)
-		}
+		c.slotCounts[record.Usage.Host] = record.Usage.SlotCount
 	}
 }
 
@@ -167,18 +176,28 @@ func (c *checker) checkOutput(job *jobHistory) {
 		c.addViolation(PromiseOutput, "job %d did not end", job.number)
 	case job.exit.Code != 0 && !isAccepted:
 		c.RefusedJobCount++
+	case job.shape.RunsUntilStopped:
+		c.checkEnding(job)
 	case job.exit.Code != 0:
 		c.addViolation(PromiseOutput, "job %d exited with code %d: %s", job.number, job.exit.Code, job.exit.Stderr)
 	case len(job.steps) == 0 && !c.mayBeUnobserved(job):
 		c.addViolation(PromiseOutput, "job %d succeeded, but no observer saw it run", job.number)
 	default:
 		c.JobCount++
-		names := slices.AppendSeq(slices.Collect(maps.Keys(job.exit.Expected)), maps.Keys(job.exit.Actual))
-		slices.Sort(names)
-		for _, name := range slices.Compact(names) {
-			if actual, expected := job.exit.Actual[name], job.exit.Expected[name]; actual != expected {
-				c.addViolation(PromiseOutput, "job %d: %s is %q, expected %q", job.number, name, actual, expected)
-			}
+		expected := Output{}
+		for name := range job.exit.Actual {
+			expected[name] = ""
+		}
+		maps.Copy(expected, job.exit.Expected)
+		c.compareOutput(job, expected)
+	}
+}
+
+// compareOutput ignores the names that expected lacks.
+func (c *checker) compareOutput(job *jobHistory, expected Output) {
+	for _, name := range slices.Sorted(maps.Keys(expected)) {
+		if actual := job.exit.Actual[name]; actual != expected[name] {
+			c.addViolation(PromiseOutput, "job %d: %s is %q, expected %q", job.number, name, actual, expected[name])
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (s *script) add(record Record) *script {
 
 func (s *script) place(incarnation uint64, host string) *script {
 	s.incarnation = incarnation
-	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RUNNING.String(), Incarnation: incarnation, Hosts: []string{host}}})
+	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RUNNING.String(), Incarnation: incarnation, Hosts: []string{host}, VMHosts: []string{host}}})
 }
 
 // see records the product of a phase that the job must announce.
@@ -47,8 +47,12 @@ func (s *script) drain(host string) *script {
 	return s.add(Record{Fault: &Fault{Hosts: []string{host}, IsLossless: true, EndTime: s.getTime() + 10*time.Second}})
 }
 
-// cancel is a cancellation whose resumption takes 10 s.
+// cancel ends the job by a cancellation whose resumption takes 10 s.
 func (s *script) cancel() *script {
+	return s.beginCancellation().setState(1, gangpb.JobState_JOB_STATE_CANCELED, "")
+}
+
+func (s *script) beginCancellation() *script {
 	return s.add(Record{Fault: &Fault{CanceledJob: 1, EndTime: s.getTime() + 10*time.Second}})
 }
 
@@ -287,7 +291,8 @@ func TestCheck(t *testing.T) {
 		"other file within a gap":          {newScript().setStepCount(10).stallObserver(6).exit("other"), []Promise{PromiseOutput}},
 		"unseen job with a short gap":      {newScript().setStepCount(10).stallObserver(4).wait(6).exit("result"), []Promise{PromiseOutput}},
 		"restart seen after a gap":         {newScript().run("a", 0, 20).fail("a").stallObserver(7).place(2, "b").run("b", 15, 30).exit("result"), nil},
-		"restart long after a gap":         {newScript().run("a", 0, 20).fail("a").stallObserver(7).wait(4).place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"restart long after a gap":         {newScript().run("a", 0, 20).fail("a").stallObserver(7).wait(1).place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"gap before the deadline":          {newScript().run("a", 0, 20).fail("a").stallObserver(3).wait(1).place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
 		"gap long after the fault":         {newScript().run("a", 0, 20).fail("a").wait(5).stallObserver(7).place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
 		"restart without a fault in a gap": {newScript().run("a", 0, 20).stallObserver(7).place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
 		"gap after an outage":              {newScript().run("a", 0, 5).silence("a", 10).stallObserver(31).run("a", 5, 10).exit("result"), nil},
@@ -296,6 +301,7 @@ func TestCheck(t *testing.T) {
 		"message before its data":          {newScript().run("a", 0, 1).see(SourceMessage, "x", "").see(SourceEnd, "x", "x").exit("result"), []Promise{PromisePublication}},
 		"replayed product":                 {newScript().run("a", 0, 1).see(SourceMessage, "x", "x").see(SourceEnd, "y", "y").exit("result"), []Promise{PromisePublication}},
 		"undone output of a canceled job":  {newScript().launch(LaunchBatchScript).run("a", 0, 1).cancel().see(SourceDirectory, "x", "x").see(SourceDirectory, "", "").see(SourceMessage, "y", "y").exit("result"), nil},
+		"undone product of a checkpoint":   {newScript().launch(LaunchBatchScript).run("a", 0, 1).beginCancellation().see(SourceDirectory, "x", "x").wait(2).cancel().see(SourceDirectory, "", "").exit("result"), []Promise{PromisePublication}},
 		"undone output of an MPI job":      {newScript().run("a", 0, 1).cancel().see(SourceDirectory, "x", "x").see(SourceDirectory, "", "").see(SourceMessage, "y", "y").exit("result"), []Promise{PromisePublication}},
 		"undone message of a canceled job": {newScript().launch(LaunchBatchScript).run("a", 0, 1).cancel().see(SourceMessage, "x", "x").see(SourceMessage, "y", "y").exit("result"), []Promise{PromisePublication}},
 		"resume undoes an earlier product": {newScript().launch(LaunchBatchScript).run("a", 0, 1).see(SourceDirectory, "x", "x").cancel().see(SourceDirectory, "", "").exit("result"), []Promise{PromisePublication}},
@@ -310,16 +316,19 @@ func TestCheck(t *testing.T) {
 		"usage counted twice":              {newScript().run("a", 0, 1).charge(2, 0).charge(2, 4).exit("result"), []Promise{PromiseLimits}},
 		"large store":                      {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			violations := Check(test.script.records).Violations
-			var promises []Promise
-			for _, violation := range violations {
-				promises = append(promises, violation.Promise)
-			}
-			if difference := cmp.Diff(test.expected, slices.Compact(promises)); difference != "" {
-				t.Errorf("the violations are %v (-expected +actual):\n%s", violations, difference)
-			}
-		})
+		t.Run(name, func(t *testing.T) { test.script.requireViolations(t, test.expected) })
+	}
+}
+
+func (s *script) requireViolations(t *testing.T, expected []Promise) {
+	t.Helper()
+	violations := Check(s.records).Violations
+	var promises []Promise
+	for _, violation := range violations {
+		promises = append(promises, violation.Promise)
+	}
+	if difference := cmp.Diff(expected, slices.Compact(promises)); difference != "" {
+		t.Errorf("the violations are %v (-expected +actual):\n%s", violations, difference)
 	}
 }
 

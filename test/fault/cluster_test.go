@@ -323,6 +323,7 @@ func (c *cluster) waitForRecovery() {
 		c.dumpState()
 		c.t.Fatalf("no recovery after %v, at %v: %s", waitTimeout, c.history.GetTime(), blockingReason)
 	}
+	c.history.Append(Record{IsRecovered: true})
 }
 
 func (c *cluster) startStoppedNodes() {

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -23,7 +24,7 @@ func TestExport(t *testing.T) {
 		t.Skip("select with -export")
 	}
 	stepperPath, shapes := prepareShapes(t, CampaignShapes)
-	_, otherShapes := prepareShapes(t, append([]Shape{scenarioShape, outageShape, failureShape}, FileShapes...))
+	_, otherShapes := prepareShapes(t, slices.Concat([]Shape{scenarioShape, outageShape, failureShape}, FileShapes, overtakingShapes))
 	requireSuccess(t, errors.Join(WriteShapes(*exportFlag, shapes), WriteShapes(filepath.Join(*exportFlag, scenarioDirectoryName), otherShapes)))
 	testPath, err := os.Executable()
 	requireSuccess(t, err)

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -64,12 +65,12 @@ type injection struct {
 	oldLeader string
 }
 
-// injectFault injects and records one fault, and returns its record.
+// injectFault injects and records one fault, and returns its record. The fault ends when inject returns, unless inject has set its end.
 func (c *cluster) injectFault(kind string, inject func(*injection)) *Fault {
 	i := &injection{cluster: c, record: Record{Time: c.history.GetTime(), Fault: &Fault{Kind: kind}}, oldLeader: c.logs.getLeader()}
 	c.logs.appendLine("test", fmt.Sprintf("%v: %s begins", i.record.Time, kind))
 	inject(i)
-	i.record.Fault.EndTime = c.history.GetTime()
+	i.record.Fault.EndTime = cmp.Or(i.record.Fault.EndTime, c.history.GetTime())
 	c.logs.appendLine("test", fmt.Sprintf("%v: fault ends: %+v", c.history.GetTime(), *i.record.Fault))
 	c.history.Append(i.record)
 	return i.record.Fault

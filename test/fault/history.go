@@ -18,7 +18,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-// Record is one entry of a history. Exactly one of its pointers is set.
+// Record is one entry of a history. It has exactly one field beside Time.
 type Record struct {
 	// Time is on a clock that all recorders of the history share.
 	Time      time.Duration `json:"time"`
@@ -33,6 +33,8 @@ type Record struct {
 	Account   *Account      `json:"account,omitempty"`
 	// Gap is a period in which an observer took no sample, because it was not scheduled or was blocked.
 	Gap *Period `json:"gap,omitempty"`
+	// IsRecovered marks a time at which all nodes serve and all jobs advance. Until then, the hosts of earlier faults count as unavailable.
+	IsRecovered bool `json:"is_recovered,omitempty"`
 }
 
 // Submit is the start of an attached `gang run`. Jobs are identified by the recorder's own numbers.
@@ -51,6 +53,10 @@ type Status struct {
 	Incarnation uint64           `json:"incarnation"`
 	// Hosts run the job's ranks or its coordinator.
 	Hosts []string `json:"hosts,omitempty"`
+	// VMHosts has the host of each VM.
+	VMHosts []string `json:"vm_hosts,omitempty"`
+	// IsEnding is set once the job has been told to stop, or has ended.
+	IsEnding bool `json:"is_ending,omitempty"`
 	// Destination is that of the job's migration, if it has one.
 	Destination string `json:"destination,omitempty"`
 	Checkpoint  uint64 `json:"checkpoint"`
@@ -77,6 +83,7 @@ const (
 	OperationCheckpoint = "checkpoint"
 	OperationMigrate    = "migrate"
 	OperationRestart    = "restart"
+	OperationCancel     = "cancel"
 )
 
 // Operation is a client's request. The record's time is that of the reply.
@@ -139,6 +146,8 @@ type Fault struct {
 	IsMissed bool `json:"is_missed,omitempty"`
 	// StalledJobs neither recovered while the fault lasted, nor reported that they waited for a host.
 	StalledJobs []int `json:"stalled_jobs,omitempty"`
+	// Silence, if it is set, is a period in which no host could reach any other node.
+	Silence *Period `json:"silence,omitempty"`
 	// EndTime is when the fault was removed.
 	EndTime time.Duration `json:"end_time"`
 }

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -95,7 +96,7 @@ func (c *checker) isAffected(j *jobHistory, fault Record, r restart, rollbacks [
 	earlierHosts := j.listReportedHosts(restart{first: 1, last: r.last}, startTime, endTime)
 	holders := slices.DeleteFunc(j.listHolders(r.time), func(host string) bool { return !slices.Contains(earlierHosts, host) })
 	// A fault of all hosts hits every placement, even one that the client never saw.
-	isEveryHostFaulty := len(c.hosts) > 0 && !slices.ContainsFunc(c.hosts, func(host string) bool { return !fault.Fault.includes(host) })
+	isEveryHostFaulty := len(c.slotCounts) > 0 && !slices.ContainsFunc(slices.Collect(maps.Keys(c.slotCounts)), func(host string) bool { return !fault.Fault.includes(host) })
 	return isEveryHostFaulty || fault.Fault.includesAny(holders)
 }
 

@@ -115,7 +115,7 @@ func prepareShapes(t *testing.T, shapes []Shape) (stepperPath string, prepared [
 	for _, shape := range shapes {
 		if index := slices.IndexFunc(references.shapes, shape.hasSameOutput); index >= 0 {
 			shape.Expected = references.shapes[index].Expected
-		} else {
+		} else if !shape.RunsUntilStopped {
 			var err error
 			shape.Expected, err = RunReference(context.Background(), mpitest.FindMPICH(t).Launcher, references.stepperPath, shape)
 			requireSuccess(t, err)

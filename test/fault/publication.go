@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
 )
 
 // These agree with testdata/script.sh.
@@ -96,6 +98,16 @@ func (w *Workload) ServeMessages(listener net.Listener) {
 	}
 }
 
+// hasBeenCanceled reports whether a cancellation had ended the incarnation that ran last before now. Until then, only checkpoints publish.
+func (c *checker) hasBeenCanceled(job *jobHistory, now time.Duration) bool {
+	deadline := c.getDeadline(now, switchoverPeriod)
+	return slices.ContainsFunc(job.statuses, func(record Record) bool {
+		// The client may miss the canceled state, but not the incarnation after it.
+		isCanceled := record.Status.State == gangpb.JobState_JOB_STATE_CANCELED.String() || record.Status.Incarnation > job.getStatus(now).Incarnation
+		return isCanceled && record.Time <= deadline && record.Status.Incarnation >= job.getStatus(now).Incarnation
+	})
+}
+
 // checkProducts requires that data precedes its marker and its message, that neither ever changes, and that
 // every odd phase is announced. A resume may undo a product that only the output of a canceled batch job had.
 func (c *checker) checkProducts(job *jobHistory) {
@@ -114,7 +126,7 @@ func (c *checker) checkProducts(job *jobHistory) {
 		}
 		if _, isKnown := digests[product.Phase]; !isKnown {
 			digests[product.Phase] = product.Announced
-			mayBeUndone[product.Phase] = job.shape.isBatch() && slices.ContainsFunc(c.faults, func(fault Record) bool {
+			mayBeUndone[product.Phase] = job.shape.isBatch() && c.hasBeenCanceled(job, record.Time) && slices.ContainsFunc(c.faults, func(fault Record) bool {
 				return fault.Fault.CanceledJob == job.number && fault.Time <= record.Time && record.Time <= fault.Fault.EndTime
 			})
 		}

@@ -15,7 +15,9 @@ type Report struct {
 	Violations []Violation
 	// JobCount counts the jobs that succeeded, and RefusedJobCount the submissions that failed.
 	JobCount, RefusedJobCount int
-	RollbackCount             int
+	// StoppedJobCount counts the jobs that ended by a cancellation or at their time limit, as they had to.
+	StoppedJobCount int
+	RollbackCount   int
 	// OperationCounts counts the successful operations by name.
 	OperationCounts      map[string]int
 	FailedOperationCount int
@@ -24,7 +26,7 @@ type Report struct {
 	// MaxLostIntervals is the most running time that a rollback lost, as a share of the interval.
 	MaxLostIntervals float64
 	PeakStoreBytes   int64
-	// GapTime is for how long some observer took no sample. The checks' deadlines do not count that time.
+	// GapTime is for how long some observer took no sample.
 	GapTime time.Duration
 	// Faults is indexed by kind.
 	Faults map[string]*FaultStatistics
@@ -116,6 +118,7 @@ func (r *Report) Add(other *Report) {
 	r.RefusedJobCount += other.RefusedJobCount
 	r.FailedOperationCount += other.FailedOperationCount
 	r.RollbackCount += other.RollbackCount
+	r.StoppedJobCount += other.StoppedJobCount
 	r.GapTime += other.GapTime
 	r.MaxLostIntervals = max(r.MaxLostIntervals, other.MaxLostIntervals)
 	r.PeakStoreBytes = max(r.PeakStoreBytes, other.PeakStoreBytes)
@@ -150,6 +153,9 @@ func (r *Report) String() string {
 	table.Flush()
 	fmt.Fprintf(&text, "%d faults, %d violations; %d jobs succeeded, %d submissions failed; %d rollbacks lost at most %.2f intervals; operations %v, and %d that failed; largest store %d MiB; observer gaps %.1f s",
 		faultCount, len(r.Violations), r.JobCount, r.RefusedJobCount, r.RollbackCount, r.MaxLostIntervals, r.OperationCounts, r.FailedOperationCount, r.PeakStoreBytes>>20, r.GapTime.Seconds())
+	if r.StoppedJobCount > 0 {
+		fmt.Fprintf(&text, "; %d jobs were stopped", r.StoppedJobCount)
+	}
 	if len(r.ProductCounts) > 0 {
 		fmt.Fprintf(&text, "; products %v", r.ProductCounts)
 	}

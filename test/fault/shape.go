@@ -69,6 +69,9 @@ type Shape struct {
 	Hosts []string `json:"hosts,omitempty"`
 	// GateDirectory, unless it is empty, has the files that let the job pass each tenth step.
 	GateDirectory string `json:"gate_directory,omitempty"`
+	// RunsUntilStopped marks a job that must end by its cancellation or at TimeLimit. It writes files in its grace period.
+	RunsUntilStopped bool          `json:"runs_until_stopped,omitempty"`
+	TimeLimit        time.Duration `json:"time_limit,omitempty"`
 	// Expected is the output under mpirun.
 	Expected Output `json:"expected,omitempty"`
 }
@@ -120,6 +123,9 @@ func (s Shape) formatProgram(stepperPath string, jobNumber int) []string {
 	if s.GateDirectory != "" {
 		words = append(words, "gates="+s.GateDirectory)
 	}
+	if s.RunsUntilStopped {
+		words = append(words, "grace")
+	}
 	if s.Launch == LaunchBatch {
 		words = append(words, "serial")
 	}
@@ -132,6 +138,9 @@ func (s Shape) formatSubmission(name string, holdsOutput bool) []string {
 	if s.Priority != 0 {
 		command += fmt.Sprintf(" --priority %d", s.Priority)
 	}
+	if s.TimeLimit > 0 {
+		command += fmt.Sprintf(" --time-limit %v", s.TimeLimit)
+	}
 	if len(s.Hosts) > 0 {
 		command += " --constraint " + strings.Join(s.Hosts, "|")
 	}
@@ -142,7 +151,7 @@ func (s Shape) formatSubmission(name string, holdsOutput bool) []string {
 		return strings.Fields(fmt.Sprintf("%s --job-name %s --ntasks %d --mem-per-cpu %dM --checkpoint-interval %v", command, name, s.RankCount, memoryMiB, s.Interval))
 	default:
 		words := strings.Fields(fmt.Sprintf("%s --name %s -n %d --memory-per-rank %dMiB --ranks-per-vm %d --checkpoint-interval %v --mitigation %s --saved-output=%t",
-			command, name, s.RankCount, memoryMiB, max(s.RanksPerVM, 1), s.Interval, s.getMitigation(), holdsOutput))
+			command, name, s.RankCount, memoryMiB, s.getVMSize(), s.Interval, s.getMitigation(), holdsOutput))
 		if s.GateDirectory != "" {
 			words = append(words, "--mount", s.GateDirectory)
 		}
@@ -211,9 +220,13 @@ func digestOutput(stdout []byte, directory string) Output {
 	})
 	output := Output{}
 	for name, data := range contents {
-		output[name] = fmt.Sprintf("%d bytes, SHA-256 %.8x", len(data), sha256.Sum256(data))
+		output[name] = formatDigest(data)
 	}
 	return output
+}
+
+func formatDigest(data []byte) string {
+	return fmt.Sprintf("%d bytes, SHA-256 %.8x", len(data), sha256.Sum256(data))
 }
 
 // WriteShapes stores shapes in directory.

@@ -134,7 +134,7 @@ func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
 	w.History.Append(Record{Exit: exit})
 	// A removal that a fault defeats leaves a finished job, which the disk limit allows for.
 	_, _ = w.Client.RemoveJob(ctx, &gangpb.JobRequest{Job: name})
-	if maps.Equal(exit.Actual, exit.Expected) {
+	if maps.Equal(exit.Actual, exit.Expected) || shape.RunsUntilStopped {
 		return exit, os.RemoveAll(directory)
 	}
 	return exit, os.WriteFile(directory+".stdout", stdout.Bytes(), 0o644)
@@ -174,6 +174,7 @@ func (w *Workload) recordStatus(number int, job *gangpb.Job) {
 	status := &Status{
 		Job: number, State: job.State.String(), Reason: job.Reason, Cause: job.Cause.GetKind(), Incarnation: job.Incarnation,
 		Hosts: listPlacedHosts(job), Destination: job.Migration.GetDestination(), Checkpoint: job.Checkpoint.GetId(),
+		VMHosts: listVMHosts(job), IsEnding: job.StopRequest != nil || job.State.IsFinal(),
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -211,12 +212,16 @@ func ListJobHosts(job *gangpb.Job) []string {
 
 // listPlacedHosts returns the hosts of a job's ranks and coordinator together with hosts, sorted.
 func listPlacedHosts(job *gangpb.Job, hosts ...string) []string {
-	hosts = append(hosts, job.Coordinator)
-	for _, rank := range job.Ranks {
-		hosts = append(hosts, rank.Host)
-	}
+	hosts = slices.Concat(hosts, listVMHosts(job), []string{job.Coordinator})
 	slices.Sort(hosts)
 	return slices.DeleteFunc(slices.Compact(hosts), func(host string) bool { return host == "" })
+}
+
+func listVMHosts(job *gangpb.Job) (hosts []string) {
+	for _, rank := range job.GetRanks() {
+		hosts = append(hosts, rank.Host)
+	}
+	return hosts
 }
 
 // PickRunningJob returns a random running job, or nil.
@@ -245,6 +250,8 @@ func (w *Workload) RequestOperation(ctx context.Context, operation Operation) (e
 		_, err = w.Client.MigrateRank(ctx, &gangpb.MigrateRankRequest{Job: request.Job, Rank: uint32(operation.Rank), Destination: operation.Destination})
 	case OperationRestart:
 		_, err = w.Client.RestartJob(ctx, request)
+	case OperationCancel:
+		_, err = w.Client.CancelJob(ctx, request)
 	default:
 		err = errors.ErrUnsupported
 	}

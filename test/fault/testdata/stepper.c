@@ -7,7 +7,8 @@
 // files, and read what the others wrote. "memory=MEBIBYTES,CHANGING_PERCENT" adds the array of large_memory.h,
 // which has that size in the last rank and 40% of it in the others. "serial" makes no MPI call, and
 // "first=N" adds N to the steps in the process name. With "gates=DIRECTORY", each tenth step waits, with its messages
-// in flight, until DIRECTORY has a file with the step's number as its name.
+// in flight, until DIRECTORY has a file with the step's number as its name. With "grace", SIGTERM ends the steps,
+// and each rank then takes 4 s to write grace-RANK.txt, with the process name "terminating".
 //
 // Up to MAX_PEERS ranks exchange messages in all pairs. A larger gang is a torus, and writes files
 // and standard output rarely, as a model does.
@@ -20,6 +21,7 @@
 #include <inttypes.h>
 #include <mpi.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -39,12 +41,15 @@ enum {
   RECORD_COUNT = 96,
   LARGE_FILE_INTERVAL = 5,
   GATE_INTERVAL = 10,
+  GRACE_PART_COUNT = 40,
+  GRACE_PART_MILLISECONDS = 100,
 };
 
 static uint64_t memory[PAGE_COUNT * PAGE_WORDS];
 static uint64_t outgoing[MAX_PEERS][LARGE_MESSAGE_WORDS], incoming[LARGE_MESSAGE_WORDS];
 static uint64_t seed, digest;
 static int rank, rank_count = 1, step, first_step, peers[MAX_PEERS], peer_count, is_wide_reference;
+static volatile sig_atomic_t is_terminated;
 
 static void require(int condition, const char *description) {
   if (!condition) {
@@ -221,17 +226,40 @@ static void publish_step(int job_number) {
   prctl(PR_SET_NAME, name);
 }
 
+static void note_termination(int signal_number) { is_terminated = signal_number == SIGTERM; }
+
+static int is_any_rank_terminated(void) {
+  int own = is_terminated, any;
+  MPI_Allreduce(&own, &any, 1, MPI_INT, MPI_LOR, MPI_COMM_WORLD);
+  return any;
+}
+
+// The ranks write each part together, as a model writes its restart files.
+static void write_grace_file(void) {
+  char name[32];
+  snprintf(name, sizeof name, "grace-%d.txt", rank);
+  prctl(PR_SET_NAME, "terminating");
+  for (int part = 0; part < GRACE_PART_COUNT; part++) {
+    int descriptor = open(name, O_WRONLY | O_CREAT | O_APPEND, 0644);
+    require(descriptor >= 0 && dprintf(descriptor, "%d\n", part) > 0 && close(descriptor) == 0, name);
+    sleep_milliseconds(GRACE_PART_MILLISECONDS);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
 int main(int argc, char **argv) {
-  int is_computing = 0, has_large_files = 0, is_serial = 0, mebibytes = 0, changing_percent = 0;
+  int is_computing = 0, has_large_files = 0, is_serial = 0, has_grace_file = 0, mebibytes = 0, changing_percent = 0;
   const char *gate_directory = NULL;
   for (int index = 5; index < argc; index++) {
     if (strncmp(argv[index], "gates=", 6) == 0) gate_directory = argv[index] + 6;
     is_computing |= strcmp(argv[index], "compute") == 0;
     has_large_files |= strcmp(argv[index], "files") == 0;
     is_serial |= strcmp(argv[index], "serial") == 0;
+    has_grace_file |= strcmp(argv[index], "grace") == 0;
     sscanf(argv[index], "memory=%d,%d", &mebibytes, &changing_percent);
     sscanf(argv[index], "first=%d", &first_step);
   }
+  if (has_grace_file) signal(SIGTERM, note_termination);
   if (!is_serial) {
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -275,6 +303,10 @@ int main(int argc, char **argv) {
     digest = mix(digest, is_serial ? digest : combine_digests());
     if (step % print_interval == 0) printf("%d step %d %016" PRIx64 "\n", rank, step, digest);
     publish_step(job_number);
+    if (has_grace_file && is_any_rank_terminated()) {
+      write_grace_file();
+      break;
+    }
   }
 
   for (int index = 0; index < PAGE_COUNT * PAGE_WORDS; index++) digest = mix(digest, memory[index]);

@@ -1,0 +1,54 @@
+package fault
+
+import (
+	"testing"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// failMigration has 10 s without any other record on either side.
+func (s *script) failMigration(message string) *script {
+	return s.wait(10).refuseMigration(message).wait(10)
+}
+
+func (s *script) refuseMigration(message string) *script {
+	return s.add(Record{Operation: &Operation{Job: 1, Name: OperationMigrate, StartTime: s.getTime(), Error: message}})
+}
+
+func (s *script) recoverCluster() *script { return s.add(Record{IsRecovered: true}) }
+
+func TestCheckOperations(t *testing.T) {
+	const ended, rolledBack, full, silent = "cannot migrate job j1 in state succeeded", "job j1 went back to an earlier checkpoint", "no other host has enough free slots", "no answer for 1.2s"
+	start := func() *script { return newScript().setStepCount(20).addHosts(1, "a", "b").run("a", 0, 5) }
+	requestHost := func(record Record) { record.Operation.Destination = "b" }
+	violation := []Promise{PromiseOperations}
+	for name, test := range map[string]struct {
+		script   *script
+		expected []Promise
+	}{
+		"end at the exit":                   {start().refuseMigration(ended), nil},
+		"end after the last step":           {start().run("a", 5, 20).failMigration(ended), nil},
+		"end of a running job":              {start().failMigration(ended), violation},
+		"end of a running job in a fault":   {start().fail("b").failMigration(ended), violation},
+		"rollback":                          {start().fail("a").refuseMigration(rolledBack).place(2, "b"), nil},
+		"rollback without a restart":        {start().fail("b").failMigration(rolledBack), violation},
+		"suspended job":                     {start().setState(1, gangpb.JobState_JOB_STATE_SUSPENDED, "").failMigration("in state suspended"), nil},
+		"suspension of a running job":       {start().failMigration("in state suspended"), violation},
+		"full cluster":                      {start().submit(2, 1).startOn(2, "b").failMigration(full).finish(2), nil},
+		"free slot":                         {start().failMigration(full), violation},
+		"slot of an ended job":              {start().submit(2, 1).startOn(2, "b").finish(2).failMigration(full), violation},
+		"full destination":                  {start().addHosts(1, "c").submit(2, 1).startOn(2, "b").wait(10).refuseMigration(full).update(requestHost).finish(2), nil},
+		"full host that was not requested":  {start().addHosts(1, "c").submit(2, 1).startOn(2, "b").wait(10).failMigration(full).finish(2), violation},
+		"free slot on a faulty host":        {start().fail("b").failMigration(full), nil},
+		"avoided destination":               {start().fail("b").recoverCluster().failMigration("has just had a failure there"), nil},
+		"avoided destination with no fault": {start().failMigration("has just had a failure there"), violation},
+		"move that no one requested":        {start().failMigration("the rank runs on host b already"), violation},
+		"error in a fault":                  {start().fail("b").failMigration(silent).recoverCluster(), nil},
+		"error after the recovery":          {start().fail("b").recoverCluster().failMigration(silent), violation},
+		"error before a fault":              {start().failMigration(silent).fail("b"), violation},
+		"error in a missed fault":           {start().fail().update(func(record Record) { record.Fault.IsMissed = true }).failMigration(silent), violation},
+		"error without a fault":             {start().failMigration("internal error"), violation},
+	} {
+		t.Run(name, func(t *testing.T) { test.script.exit("result").requireViolations(t, test.expected) })
+	}
+}
