@@ -55,8 +55,8 @@ func TestDetectionTimeRaisesTheLossToFailures(t *testing.T) {
 	}
 	raised := defaultCosts
 	raised.detectionTime += 2 * time.Minute
-	if before, after := sumLoss(defaultCosts), sumLoss(raised); after <= before {
-		t.Errorf("the loss went from %.2f s to %.2f s with detectionTime %v, expected an increase", before, after, raised.detectionTime)
+	if before, after := sumLoss(defaultCosts), sumLoss(raised); after < 2*before {
+		t.Errorf("the loss went from %.2f s to %.2f s with detectionTime %v, expected it to double", before, after, raised.detectionTime)
 	}
 }
 

@@ -36,6 +36,8 @@ type linkScenario struct {
 	isPaced        bool
 	needsPresave   bool
 	holdsLateSaves bool
+	// omitsSamples leaves the progress out of every second report of host c, as a sampling that times out does.
+	omitsSamples bool
 
 	firstHosts, holders []string
 	// missingBytes is by rank and replica host, and sentBytes by rank and sequence.
@@ -162,6 +164,9 @@ func (s *linkScenario) advanceTick() {
 		for _, pending := range report.PendingCopies {
 			report.TransferredBytes += pending.TransferredBytes
 		}
+		if s.omitsSamples && host == "c" && s.now.Sub(s.saveTime)/coordinator.TickInterval%2 == 1 {
+			report.PendingCopies, report.TransferredBytes = nil, 0
+		}
 		s.apply(coordinator.HostReport{Host: host, Report: report})
 	}
 	s.apply(coordinator.Tick{})
@@ -213,6 +218,7 @@ func TestSlowCopies(t *testing.T) {
 		"a slow receiver is replaced long before the others finish": {
 			"hosts=(a,b,c)", func(s *linkScenario) { s.setSlowHost("replica-of-c", 3) }, "A B x", "replica-of-c", 1, 17,
 		},
+		"reports without progress make no copy slow": {"hosts=(a,b,c)", func(s *linkScenario) { s.omitsSamples = true }, "A B C", "", 0, 11},
 		"a receiver that is a little slower stays": {
 			"hosts=(a,b,c)", func(s *linkScenario) { s.setSlowHost("replica-of-c", 1.8) }, "A B C", "", 0, 19,
 		},

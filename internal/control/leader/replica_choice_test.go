@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -30,5 +31,21 @@ func TestRedirectedCopyStaysOutOfItsWritersRack(t *testing.T) {
 	}
 	if actual := replace(false, otherRack); actual == "" {
 		t.Error("a failed copy goes nowhere, expected a host of the writer's rack")
+	}
+}
+
+// TestReplacementIsNeverTheWriter names a writer other than the rank's recorded host, as a coordinator does that has yet to learn of a move.
+func TestReplacementIsNeverTheWriter(t *testing.T) {
+	h := newHarness(t, 4)
+	job := h.run(newSpec(2))
+	for _, writer := range h.names {
+		others := slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return name == writer })
+		for _, formerHost := range []string{"", writer} {
+			replacement := &gangpb.ReplicaReplacement{Writer: writer, Rank: proto.Uint32(0), ExcludedHosts: others, FormerHost: formerHost}
+			plan, err := h.core.PlanCheckpoint(job.GetCoordinator(), &gangpb.PlanCheckpointRequest{Job: getFence(job), Replacements: []*gangpb.ReplicaReplacement{replacement}})
+			if h.check(err); plan.GetReplacements()[0] == writer {
+				t.Errorf("the replacement for %v is its writer, expected none", replacement)
+			}
+		}
 	}
 }
