@@ -266,3 +266,46 @@ The remaining changes add tests, or follow a new name, field or signature in the
 After that review, `TestQuietStepsLieOutsideSavesAndNoise` lost the first step from its exact list, because the benchmark no longer counts that step as quiet. Nobody else has reviewed this change.
 
 `TestTimeLimitFollowsTheCoordinatorsClock` required the stop right after a report that skipped the warning's lead time, which is [a bug](bug-leader-outage-skips-warning-time.md). It now reports each second, and a new test keeps that assertion for a job without a warning.
+
+## The campaign's checker, and restored tests (2027-01-10)
+
+The verdicts are the author's. [The reasons and runs](fault-testing.md#stalled-observers) are with the other work on the campaign.
+
+| Test | Change | Strictness |
+|---|---|---|
+| The fault checker's deadlines | One that falls into a gap of an observer moves to 1 s after that gap | As strict while the observers run. **Looser by that gap** otherwise, where the old verdict was chance |
+| Its "no observer saw it run" | Passes if gaps cover half of the job's steps | The same. The job's output is now compared |
+| Its failed operations and waits for slots | Are judged | Stricter |
+| Its products | A resume may undo only what was first seen once the cancellation had ended the job | Stricter. A checkpoint's product that appears after that end, or within 1 s before it, is still exempt |
+| `checkpoints/coordinator-crash-in-save-blocks-checkpoints` | New | Restores the crash of the coordinator's host |
+| `TestReplacementIsNeverTheWriter` | New. The leader now has this guard, and the test fails without it | Restores the plan that names the writer |
+| `TestSlowCopies` | A case with reports that lack progress | Restores the report without a byte count |
+| `TestDetectionTimeRaisesTheLossToFailures` | The loss must double | Restored |
+
+Not restored:
+
+| Test | Why |
+|---|---|
+| `TestSurvivorsRollBackFromTheirMemory` | Two runs kept 49.7 and 49.9% of the images, whose sizes vary, so the old bound of half would fail by chance. The present one is 52.5% |
+| The emulated machines' 900 s | A timeout relative to the host's speed needs runs of all guests on hosts of different speeds. Not tried |
+| A real job's writes to the throttle, busy polling with only rank 0, the end of a flapping host's probation, a mounted link in a live base, and the other rows above that say "looser" with no repair | Not tried |
+
+## Review of the changes since 54c180b9 (2027-01-10)
+
+A reader who wrote none of them (model-labelled) compared each test that lost a line, up to d690a975, and ran only those of `test/fault`, the leader and the coordinator.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `operator/drain-waits-without-reason` | The drain is scheduled 5 s ahead, before the third host stops | The same assertion, which accepts a drained host. **Looser on a slow machine**: if the stop takes 5 s, the drain completes and nothing is tested |
+| `reports/replay-loses-claims-beyond-64`, which is new | A winner that has published before its pause gives a note instead of exit code 2 | **Looser**: such a run passes with a shorter replay, which may not reach 64 claims |
+| `TestStopFallsBackFromAMoveToCutsUntilOneCommits` | Requires no permission for 9 minutes, and then one at a commit, instead of one after a minute | As strict, for the changed behavior: the old assertion was a loss of work |
+| `TestJobThatCannotLeaveAHungDiskRestartsElsewhere` | The coordinator's host has 15 s, as a peer, instead of 2 | As strict, for the changed behavior. `operator/coordinator-cannot-leave-hung-disk` requires what that time is for |
+| `coordinator/testdata/liveness` | A launch waits for a silent host | As strict, for the changed behavior. `TestLaunchWaitsForASilentHostAsLongAsItHasTaken` has the restart |
+| `TestExportSelectsVariables`, the launcher's `TestPrograms` | Quotes after `=` stay; one more variable | As strict: both are exact, and the first has more cases. The review did not compare them with Slurm |
+| `TestUnpublishedVersionStaysTheJobs` | Writes to the open file | As strict, for the changed behavior. `TestPublishedFileThatIsOpenForWritingFollowsTheBase` has the file that is only open |
+| `TestBlockedChildOfVforkIsFrozenAndNotSaved` | A transient error that names `vfork` | As strict |
+| `leads/cut-ignores-repaired-holders` | Reads the checkpoint's ID | As strict |
+| The broken builds "commit with one replica", "restart after a short pause" and "keep spare slots that a restart has taken" | Follow the source | As strict: the same defects and promises. The first two ran, and were caught |
+| `TestOutageInEachStepOfAnOperation`, the shared directory's random tests, the dashboard's widths | No restart in "move Place"; hard links by default, so the seeds give other schedules; one more width | Stricter |
+
+The remaining changes add tests, or follow a new signature or a shared helper.

@@ -316,4 +316,51 @@ The variant with the short outages timed out after two of its five faults, when 
 Two violations were jobs that succeeded although no observer saw them run. The manager's log has them running from 52.6 to 55.0 s and from 67.6 to 70.3 s. The history has no record of any kind from 49.8 to 57.9 s and from 69.0 to 71.2 s.
 The third was a restart with no fault, dated 71.2 s. The log has it at 66.2 s, 0.2 s after the crash of that host, within the injected fault. No status of any job was recorded from 64.1 to 71.2 s.
 
-So the test's observers stalled, and the jobs did what was promised. Each record is written to a file under one mutex, which a stall of the shared disk would explain; that is not confirmed. The test is unchanged, and can fail so again.
+So the test's observers stalled, and the jobs did what was promised. The next section has the cause.
+
+## Stalled observers
+
+The nodes wait for each of their log writes, which the test's process serves, and they went on logging. So that process was scheduled. Five observers and the status followers stopped together, and all that
+they share is the history's mutex, which was held across a write to the machine's disk. A blocked write is thus the cause by elimination. The stall of seed 4102 itself was not reproduced.
+
+| Change | Test |
+|---|---|
+| The history and the nodes' log are written from a queue in memory | `TestBlockedFileDelaysNoRecord` |
+| The store is measured beside the samples, and processes are listed by time instead of at every sixth sample | None of its own |
+| An observer records each gap of 0.1 s or more. A deadline that falls into one moves to 1 s after its end | `TestObserverRecordsItsGaps`, and the cases of `TestCheck` with a gap |
+| A job that no observer saw passes only if gaps cover half of its steps' time. Its output is then compared, which it was not before | The same |
+
+**A wrong first design** took all gaps out of every deadline. At a load average of 200, some observer is in a gap for 45 to 75% of the time, so a wait of 90 s passed a bound of 32 s, and 2566f39d passed the
+test of the queue. A gap delays only the records within it, so only the gap at the deadline counts.
+
+## Timers, failed operations and waits for slots
+
+Independent tests (model-labelled) found bugs in 2566f39d that no check of the campaign could see.
+
+| Check | Rule |
+|---|---|
+| Time limit | The time from the submission to the stop, less each silence after its first 5 s, is an upper bound on the running time, and must reach the limit. It needs no observer. The steps' nominal time is a lower bound, and may exceed the limit by 15 s |
+| Grace period | After SIGTERM each rank writes a file for 4 s, which must be whole in the output |
+| Failed operations | The error selects the evidence: the job's end, a suspension, a restart, no free destination, or another migration. Any other error needs a fault, a restart, or gaps of 0.5 s during the request |
+| Waits for slots | At most 30 s while the job, and each job that may go first, fits on the hosts without a fault. A job that has lost a host also has a claim on the slots of jobs that started during its wait |
+
+The last two apply to every round. `TestOutageStopsTheTimers` and `TestQueueDoesNotOvertakeAWaitingJob` reach the cases, on three hosts with the default timeouts. An attempt whose job ends too early is repeated.
+
+All runs used 4 CPUs, with up to nine clusters at once, on a machine at load averages of 130 to 420.
+
+| Executable | Test | Result |
+|---|---|---|
+| 2566f39d | `TestOutageStopsTheTimers` | **Fails**, 2 of 2: the three files have 2 of 110 bytes, and the job was stopped after at most 8.1 and 9.3 of its 18 s |
+| 2566f39d | `TestQueueDoesNotOvertakeAWaitingJob` | **Fails**, 2 of 2: the job waited beyond 32 s although slots existed. The first history was judged again after the correction of the gaps |
+| 9b4aaab1 | The whole package | Passes: 60 faults in its campaigns and these tests, and 273 failed operations, each with its reason |
+| 9b4aaab1 | Both tests | Pass in every repetition, with the broken builds beside them, which are all caught |
+
+An earlier campaign reported three refused migrations, whose wording the checker lacked. Their destinations were full.
+The two tests take about 67 and 45 s under that load, of which the first sleeps for 33. Beside the package's other tests on 4 CPUs, that should add about 30 s.
+
+Still not judged:
+
+- Any fault excuses a refused migration, and an error of an unknown kind, until the cluster has recovered. So do gaps, which a loaded machine always has.
+- A queued job's wait is not bounded during a fault, under limits, or on 20 hosts or more.
+- A restart may still come 5 s after its fault, and a checkpoint request across a restart keeps its exemption: the client cannot know when its request reached a leader.
+- In CI, the default timeouts meet 13 kinds of faults, the outages and these two tests. The audit's round "campaign with default timeouts" has all 30, and CI has no time for it.
