@@ -9,6 +9,7 @@ If the printed line comes after all, the withheld one takes its place. Holding e
 
 An independent test (model-labelled) broke the first version twice. Withheld lines followed their task's later ones (`script-pipe-reorders-task-lines`), and lines with a time never released them (`script-pipe-loses-lines-beside-timings`).
 So a line no longer counts as a revision if its first short integer differs, unless that is its last number. Comparing all integers would print each line with a time of day twice.
+It also took new lines for revisions after a shorter replay, and lost them (`script-pipe-loses-lines-after-shorter-replay`). A line is now withheld only while every line so far has had the text of the one at its position, as before this fix, or if all its integers are equal.
 
 That is a heuristic, because the stream does not say which task wrote a line. Tasks that print equal text and have no label of that kind can still arrive out of order, or lose lines that have a time. A line that begins with a
 varying integer is printed twice. An exact fix needs the task of each line in the log.

@@ -53,6 +53,7 @@ func TestMergedOutputEndsWithTheSurvivingHistory(t *testing.T) {
 		{"another task", "task 0 step 1\n", "task 1 step 1\ntask 1 step 2\ntask 0 step 1\n", "task 0 step 1\ntask 1 step 1\ntask 1 step 2\n"},
 		{"another task with times", "0: t=1.5\n", "1: t=1.6\n0: t=1.7\na\nb\nc\nd\ne\n", "0: t=1.5\n1: t=1.6\na\nb\nc\nd\ne\n"},
 		{"another time of day", "12:03:44 took 9 ms\n", "12:04:10 took 8 ms\na\nb\nc\nd\ne\n", "12:03:44 took 9 ms\na\nb\nc\nd\ne\n"},
+		{"new lines after fewer", "n=1\nn=2\nn=3\nend\n", "n=1\nend\nn=7\nn=8\n", "n=1\nn=2\nn=3\nend\nn=7\nn=8\n!end\nn=7\nn=8\n"},
 		{"other text", "a\nerror\n", "a\nresult\n", "a\nerror\nresult\n!result\n"},
 		{"prefix", "x=1\nx=2\nx=3\n", "x=1\nx=2\n", "x=1\nx=2\nx=3\n!x=2\n"},
 		{"after an incomplete line", "a\n41", "a\n42\n", "a\n41!\n42\n"},
