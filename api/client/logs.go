@@ -96,9 +96,6 @@ func (f *logFollower) discardBuffer() {
 // host may not have started the incarnation yet.
 func (f *logFollower) followIncarnation(ctx context.Context, job *gangpb.Job) error {
 	request := &gangpb.ReadLogsRequest{JobId: job.GetId(), Follow: true}
-	if spec := job.GetSpec(); spec.GetRunsOnce() && spec.CountRanks() > 1 {
-		f.printer.ExpectMergedTasks()
-	}
 	if job.GetSpec().RestartsAfterFault() {
 		request.HeldStreams = f.heldStreams
 	}

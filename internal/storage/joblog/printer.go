@@ -43,9 +43,8 @@ type PrinterConfig struct {
 // such as a timing report, goes to OnRevision. After any other difference it prints the replay from
 // that line on. The output always ends with that of the history that survived.
 type Printer struct {
-	config      PrinterConfig
-	streams     map[streamKey]*printedStream
-	mergesTasks bool
+	config  PrinterConfig
+	streams map[streamKey]*printedStream
 }
 
 // position is a point in a stream, with a checksum of the bytes before it.
@@ -87,10 +86,6 @@ type printedStream struct {
 	// sparseCount are at least markSpacingBytes apart, and the others are the ends of segments.
 	marks       []position
 	sparseCount int
-	// mergesTasks selects the reordering. identities then has the lines that end at the last marks, each of which follows the end of a line.
-	mergesTasks bool
-	identities  []lineIdentity
-	reordering  reordering
 	// isWithinLine means that the last byte that was printed is not a newline.
 	isWithinLine bool
 	// revisions holds the checksum of each revision that was reported, by the line of its mark.
@@ -130,9 +125,6 @@ func (s *printedStream) skipReplayed(data []byte, reportRevision func(lines []by
 			continue
 		}
 		isRevised := s.read != mark
-		if isRevised && s.rollBackLines() {
-			return append(s.dropUnmatchedMarks(), data...), false
-		}
 		if isRevised && (mark.column > 0 || s.read.column > 0 || s.read.line != mark.line || s.read.textChecksum != mark.textChecksum) {
 			return append(s.dropUnmatchedMarks(), data...), true
 		}
@@ -148,19 +140,6 @@ func (s *printedStream) skipReplayed(data []byte, reportRevision func(lines []by
 	return data, false
 }
 
-// rollBackLines passes the unmatched marks to the reordering, unless some is not that of one whole line.
-func (s *printedStream) rollBackLines() bool {
-	unmatched := s.marks[s.matchedCount:]
-	if len(unmatched) > len(s.identities) {
-		return false
-	}
-	identities := s.identities[len(s.identities)-len(unmatched):]
-	for index, mark := range slices.Backward(unmatched) {
-		s.reordering.rollBack(mark, identities[index])
-	}
-	return true
-}
-
 func (s *printedStream) extendTail(data []byte, isRevised bool) {
 	if isRevised || len(s.revisedTail) > 0 {
 		s.revisedTail = append(s.revisedTail, tailLine{bytes.Clone(data), isRevised})
@@ -173,24 +152,13 @@ func (s *printedStream) extendTail(data []byte, isRevised bool) {
 // dropUnmatchedMarks forgets the output after the last match, and returns what was read in its place.
 func (s *printedStream) dropUnmatchedMarks() []byte {
 	unmatched := s.unmatched
-	s.identities = s.identities[:max(len(s.identities)-len(s.marks)+s.matchedCount, 0)]
 	s.marks, s.sparseCount = s.marks[:s.matchedCount], min(s.sparseCount, s.matchedCount)
 	s.read, s.unmatched = s.marks[s.matchedCount-1], nil
 	return unmatched
 }
 
-// isWholeMergedLine takes the next segment of the reading.
-func (s *printedStream) isWholeMergedLine(segment []byte) bool {
-	return s.mergesTasks && s.read.column == 0 && bytes.HasSuffix(segment, []byte{'\n'})
-}
-
-// addMark records that segment, which is at most one line, was printed or passed to the reordering.
+// addMark records that segment, which is at most one line, was printed.
 func (s *printedStream) addMark(segment []byte) {
-	if s.isWholeMergedLine(segment) {
-		s.identities = append(s.identities[max(len(s.identities)+1-recentLineCount, 0):], identifyLine(segment))
-	} else {
-		s.identities = nil
-	}
 	s.read.advance(segment)
 	s.extendTail(segment, false)
 	s.marks, s.isWithinLine = append(s.marks, s.read), s.read.column > 0
@@ -211,9 +179,6 @@ func NewPrinter(config PrinterConfig) *Printer {
 	return &Printer{config: config, streams: map[streamKey]*printedStream{}}
 }
 
-// ExpectMergedTasks says that rank 0 is a script whose streams include those of its steps' tasks. It precedes Print.
-func (p *Printer) ExpectMergedTasks() { p.mergesTasks = true }
-
 // Rewind begins a reading of the log.
 func (p *Printer) Rewind() {
 	for _, stream := range p.streams {
@@ -226,7 +191,7 @@ func (p *Printer) Print(record *gangpb.LogRecord) error {
 	key := streamKey{record.Rank, record.Stream}
 	stream := p.streams[key]
 	if stream == nil {
-		stream = &printedStream{marks: []position{{}}, sparseCount: 1, revisions: map[uint64]uint64{}, mergesTasks: p.mergesTasks && key.rank == 0}
+		stream = &printedStream{marks: []position{{}}, sparseCount: 1, revisions: map[uint64]uint64{}}
 		p.streams[key] = stream
 	}
 	if record.Offset == 0 {
@@ -235,16 +200,12 @@ func (p *Printer) Print(record *gangpb.LogRecord) error {
 	return stream.holdLongLine(record.Data, func(data []byte) error { return p.printNewData(key, data) })
 }
 
-func (p *Printer) newRevisionReporter(key streamKey) func(lines []byte) {
-	return func(lines []byte) {
+func (p *Printer) printNewData(key streamKey, data []byte) error {
+	reportRevision := func(lines []byte) {
 		if p.config.OnRevision != nil {
 			p.config.OnRevision(int(key.rank), lines)
 		}
 	}
-}
-
-func (p *Printer) printNewData(key streamKey, data []byte) error {
-	reportRevision := p.newRevisionReporter(key)
 	data, hasDiverged := p.streams[key].skipReplayed(data, reportRevision)
 	return p.printData(key, data, hasDiverged)
 }
@@ -264,12 +225,10 @@ func (p *Printer) Flush() error {
 func (p *Printer) Finish() error {
 	for _, key := range slices.SortedFunc(maps.Keys(p.streams), compareStreamKeys) {
 		stream := p.streams[key]
-		end, hasDiverged := stream.reordering.finish()
-		if stream.isReplaying() || len(stream.revisedTail) > 0 {
-			end = nil
-		} else if !hasDiverged {
+		if !stream.isReplaying() && len(stream.revisedTail) == 0 {
 			continue
 		}
+		var end []byte
 		for _, line := range stream.revisedTail {
 			end = append(end, line.data...)
 		}
@@ -297,14 +256,10 @@ func (p *Printer) printData(key streamKey, data []byte, hasDiverged bool) error 
 		output, stream.isWithinLine = append(output, '\n'), false
 	}
 	for segment := range bytes.Lines(data) {
-		selected := segment
-		if stream.isWholeMergedLine(segment) {
-			selected = stream.reordering.selectLine(numberedLine{stream.read.line + 1, segment}, p.newRevisionReporter(key))
-		}
-		if p.config.Label && !stream.isWithinLine && len(selected) > 0 {
+		if p.config.Label && !stream.isWithinLine {
 			output = fmt.Appendf(output, "[%d] ", key.rank)
 		}
-		output = append(output, selected...)
+		output = append(output, segment...)
 		stream.addMark(segment)
 	}
 	if len(output) == 0 {
