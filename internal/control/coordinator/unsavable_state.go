@@ -26,6 +26,9 @@ type unsavableState struct {
 	// message is that of the newest failure.
 	message   string
 	retryTime time.Time
+	// workAtRisk is the job's at the newest failure. hasGap is set if the ranks ran for long without an attempt, as in an outage of the managers.
+	workAtRisk time.Duration
+	hasGap     bool
 }
 
 func isUnsavable(failure *workerpb.Failure) bool {
@@ -48,7 +51,10 @@ func (c *Coordinator) recordUnsavableState(owner protocol, failure *workerpb.Fai
 	}
 	u := &c.schedule.unsavable
 	u.message, u.retryTime = failure.Message, c.now.Add(retry.ComputeBackoff(minCutBackoff, u.attemptCount, c.getInterval()/unsavableRetryDivisor))
-	u.attemptCount++
+	if u.attemptCount == 0 && c.isHeld() || u.attemptCount > 0 && c.getWorkAtRisk()-u.workAtRisk > c.getInterval()/4+maxCutBackoff {
+		u.hasGap = true
+	}
+	u.attemptCount, u.workAtRisk = u.attemptCount+1, c.getWorkAtRisk()
 	return true
 }
 
@@ -59,9 +65,11 @@ func (c *Coordinator) planReplay() {
 	}
 }
 
-// endHoldOfUnsavableState fails the job if the state has had nearly all of the interval: from the first cut, or from an advanced one.
+// endHoldOfUnsavableState fails the job if cuts have met the state for nearly all of the interval: from the first cut, or from an advanced one.
 func (c *Coordinator) endHoldOfUnsavableState(failure *workerpb.Failure) {
-	if !c.schedule.isCutAdvanced && len(c.job.Checkpoint.GetRanks()) > 0 && !c.ending.isPending() {
+	isLate := !c.schedule.isCutAdvanced && len(c.job.Checkpoint.GetRanks()) > 0
+	isFutileReplay := c.job.Cause.GetKind() == gangpb.CauseUnsavableState && c.savedOperation == 0
+	if (isLate || c.schedule.unsavable.hasGap && !isFutileReplay) && !c.ending.isPending() {
 		reason := fmt.Sprintf("%s, so the job replays with earlier checkpoints", failure.Message)
 		c.endIncarnation(&gangpb.RequestRestartRequest{Reason: reason, Cause: &gangpb.Cause{Kind: gangpb.CauseUnsavableState}})
 		return
