@@ -98,7 +98,7 @@ These figures are from the first version, in which an append under a lock waited
 - Other users' jobs, jobs that do not publish the path, and programs outside the cluster take no part. A second `mkdir` by one of them is not detected.
 - A directory that follows a test for itself and gets a file is detected only if two jobs create the same name in it.
 - A `mkdir` without a leader is not detected if the winner's claim has ended before the leader answers. Nor is one beyond a job's 64 saved claims after a change of leader.
-- A placeholder vanishes if the winner has changed something else and removed its directory: [the options](bug-removed-directory-keeps-its-claim.md).
+- A placeholder vanishes if the winner has removed its directory: [the options](bug-removed-directory-keeps-its-claim.md).
 - A job that keeps taking a lock directory keeps the others waiting until it pauses for a publication.
 - Linux keeps a lock on a directory from FUSE, so it has no claim. Nor is a replaced file refreshed that was opened before the lock of another file. Both end as conflicts.
   The agent could take such a lock from seccomp, but Linux ends it with the last descriptor, restores it and interrupts its wait without any request. To fail each job that takes one would break those that run alone.

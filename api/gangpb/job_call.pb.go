@@ -226,8 +226,6 @@ type Claim struct {
 	IsLock bool `protobuf:"varint,3,opt,name=is_lock,json=isLock" json:"is_lock,omitempty"`
 	// A rename's claim outlasts a publication that leaves any path unwritten, because the old name may have stayed.
 	IsRename bool `protobuf:"varint,4,opt,name=is_rename,json=isRename" json:"is_rename,omitempty"`
-	// The job has undone the operation. Its claim ends if that still has this sequence, and none is granted.
-	IsWithdrawn bool `protobuf:"varint,1400,opt,name=is_withdrawn,json=isWithdrawn" json:"is_withdrawn,omitempty"`
 	// For a mkdir: the job has removed or renamed something at that name, which its replay must find again.
 	FollowsRemoval bool `protobuf:"varint,1401,opt,name=follows_removal,json=followsRemoval" json:"follows_removal,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -292,13 +290,6 @@ func (x *Claim) GetIsRename() bool {
 	return false
 }
 
-func (x *Claim) GetIsWithdrawn() bool {
-	if x != nil {
-		return x.IsWithdrawn
-	}
-	return false
-}
-
 func (x *Claim) GetFollowsRemoval() bool {
 	if x != nil {
 		return x.FollowsRemoval
@@ -308,10 +299,12 @@ func (x *Claim) GetFollowsRemoval() bool {
 
 // ClaimQuery asks which of the keys other jobs have claimed.
 type ClaimQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []uint64               `protobuf:"fixed64,1,rep,packed,name=keys" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by a restarted job: the sequence of its checkpoint. The claims of later operations then last until the replay repeats them.
+	RestartSequence *uint64  `protobuf:"varint,1400,opt,name=restart_sequence,json=restartSequence" json:"restart_sequence,omitempty"`
+	Keys            []uint64 `protobuf:"fixed64,1,rep,packed,name=keys" json:"keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClaimQuery) Reset() {
@@ -342,6 +335,13 @@ func (x *ClaimQuery) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClaimQuery.ProtoReflect.Descriptor instead.
 func (*ClaimQuery) Descriptor() ([]byte, []int) {
 	return file_api_gangpb_job_call_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClaimQuery) GetRestartSequence() uint64 {
+	if x != nil && x.RestartSequence != nil {
+		return *x.RestartSequence
+	}
+	return 0
 }
 
 func (x *ClaimQuery) GetKeys() []uint64 {
@@ -659,18 +659,18 @@ const file_api_gangpb_job_call_proto_rawDesc = "" +
 	"\fquery_claims\x18\x15 \x01(\v2\x13.gang.v1.ClaimQueryH\x00R\vqueryClaims\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestIdB\x06\n" +
-	"\x04kind\"\xb9\x01\n" +
+	"\x04kind\"\x95\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_lock\x18\x03 \x01(\bR\x06isLock\x12\x1b\n" +
-	"\tis_rename\x18\x04 \x01(\bR\bisRename\x12\"\n" +
-	"\fis_withdrawn\x18\xf8\n" +
-	" \x01(\bR\visWithdrawn\x12(\n" +
+	"\tis_rename\x18\x04 \x01(\bR\bisRename\x12(\n" +
 	"\x0ffollows_removal\x18\xf9\n" +
-	" \x01(\bR\x0efollowsRemoval\" \n" +
+	" \x01(\bR\x0efollowsRemoval\"S\n" +
 	"\n" +
-	"ClaimQuery\x12\x12\n" +
+	"ClaimQuery\x121\n" +
+	"\x10restart_sequence\x18\xf8\n" +
+	" \x01(\x04B\x05\xaa\x01\x02\b\x01R\x0frestartSequence\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\"\x9d\x01\n" +
 	"\vClaimResult\x12\x1f\n" +
 	"\vdenied_keys\x18\x01 \x03(\x06R\n" +

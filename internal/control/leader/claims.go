@@ -23,6 +23,8 @@ const (
 	maxClaimCount = 1 << 20
 	// maxListedClaimCount keeps the list of a job's claims within one message.
 	maxListedClaimCount = 1 << 16
+	// rolledBackClaimExtension exceeds the changes of any replay. Its server skips to that sequence after a timeout.
+	rolledBackClaimExtension = 1 << 40
 	// minSweptClaimCount spares a small table any sweep.
 	minSweptClaimCount = 1 << 10
 	// unplacedLockTimeout is how long a job that waits for hosts keeps its locks. Those who wait for them may have its slots.
@@ -39,8 +41,6 @@ type claim struct {
 	holder *job
 	// isContended means that another job has been denied the claim.
 	isContended bool
-	// isSingle means that the claim is known to cover only one operation.
-	isSingle bool
 	// incarnation is that of the request, or 0 after a change of leader.
 	incarnation uint64
 }
@@ -135,20 +135,34 @@ func (s *jobSet) awaitsOtherJob(j *job) bool {
 
 // answerClaimCall returns nil if call is neither a claim nor a query of claims.
 func (c *Core) answerClaimCall(j *job, call *gangpb.JobCall) *gangpb.ClaimResult {
-	if request := call.GetClaim(); request.GetIsWithdrawn() {
-		c.withdrawClaim(j, request)
-		return &gangpb.ClaimResult{}
-	} else if request != nil {
+	if request := call.GetClaim(); request != nil {
 		return c.requestClaim(j, request)
 	} else if call.GetQueryClaims() == nil {
 		return nil
 	} else if len(call.GetQueryClaims().GetKeys()) == 0 {
+		if sequence := call.GetQueryClaims().RestartSequence; sequence != nil {
+			c.extendRolledBackClaims(j, *sequence)
+		}
 		return c.describeOwnClaims(j)
 	}
 	return &gangpb.ClaimResult{DeniedKeys: slices.DeleteFunc(slices.Clone(call.GetQueryClaims().GetKeys()), func(key uint64) bool {
 		found := c.findClaim(j, key)
 		return found == nil || found.holder == j
 	})}
+}
+
+// extendRolledBackClaims keeps the other changes of a replay from using up the sequences of the claims of names after restartSequence.
+func (c *Core) extendRolledBackClaims(j *job, restartSequence uint64) {
+	c.loadClaims()
+	isExtended := false
+	for key := range c.claims.byHolder[j] {
+		if found := c.findClaim(j, key); found != nil && found.holder == j && found.GetLockIncarnation() == 0 && found.GetSequence() > restartSequence {
+			found.Sequence, isExtended = restartSequence+rolledBackClaimExtension, true
+		}
+	}
+	if isExtended {
+		c.saveJob(j)
+	}
 }
 
 func (c *Core) describeOwnClaims(j *job) *gangpb.ClaimResult {
@@ -167,14 +181,6 @@ func (c *Core) describeOwnClaims(j *job) *gangpb.ClaimResult {
 	return result
 }
 
-// withdrawClaim gives the claim the sequence 0, which every job has published.
-func (c *Core) withdrawClaim(j *job, request *gangpb.Claim) {
-	if found := c.findClaim(j, request.GetKey()); found != nil && found.holder == j && found.isSingle && found.GetSequence() == request.GetSequence() {
-		found.Sequence = 0
-		c.saveJob(j)
-	}
-}
-
 func (c *Core) requestClaim(j *job, request *gangpb.Claim) *gangpb.ClaimResult {
 	granted := &claim{holder: j, incarnation: j.GetIncarnation(), SavedClaim: &statepb.SavedClaim{
 		Key: request.GetKey(), Sequence: request.GetSequence(), IsRename: request.GetIsRename(), FollowsRemoval: request.GetFollowsRemoval(), RequeueTime: j.GetRequeueTime(),
@@ -182,8 +188,7 @@ func (c *Core) requestClaim(j *job, request *gangpb.Claim) *gangpb.ClaimResult {
 	if request.GetIsLock() {
 		granted.LockIncarnation = j.GetIncarnation()
 	}
-	existing := c.findClaim(j, request.GetKey())
-	if granted.isSingle = existing == nil; existing != nil {
+	if existing := c.findClaim(j, request.GetKey()); existing != nil {
 		denial := &gangpb.ClaimResult{DeniedKeys: []uint64{request.GetKey()}, IsEnding: existing.GetSequence() != math.MaxUint64 || existing.holder.GetState().IsFinal()}
 		switch granted.isContended = existing.isContended; {
 		case existing.holder != j:

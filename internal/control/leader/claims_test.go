@@ -96,18 +96,6 @@ func TestLoserOfAMkdirEndsOnceTheWinnerHasPublishedIt(t *testing.T) {
 	}
 }
 
-func TestWithdrawalEndsOnlyTheClaimOfASingleOperation(t *testing.T) {
-	h := newHarness(t, 3)
-	holder, waiter := h.run(newPublishingSpec()), h.run(newSpec(1))
-	for _, claim := range []*gangpb.Claim{{Key: 1, Sequence: 5}, {Key: 1, Sequence: 6}, {Key: 1, Sequence: 6, IsWithdrawn: true}, {Key: 2, Sequence: 7}, {Key: 2, Sequence: 7, IsWithdrawn: true}} {
-		h.expectClaim(holder, claim, true)
-	}
-	h.failOver()
-	h.advance(time.Second)
-	h.expectClaim(waiter, &gangpb.Claim{Key: 1, Sequence: 1}, false)
-	h.expectClaim(waiter, &gangpb.Claim{Key: 2, Sequence: 2}, true)
-}
-
 func TestReplayLowersTheSequenceOfAClaim(t *testing.T) {
 	h := newHarness(t, 3)
 	holder, waiter := h.run(newPublishingSpec()), h.run(newSpec(1))
@@ -131,4 +119,19 @@ func TestJobLearnsOfMoreClaimsThanItsRecordKeeps(t *testing.T) {
 	if h.check(err); len(result.GetClaim().GetOwnClaims()) != 100 {
 		t.Errorf("the job learns of %d claims, expected 100", len(result.GetClaim().GetOwnClaims()))
 	}
+}
+
+func TestRolledBackClaimOutlastsTheReplaysOtherChanges(t *testing.T) {
+	h := newHarness(t, 3)
+	holder, waiter := h.run(newPublishingSpec()), h.run(newSpec(1))
+	saved, rolledBack := &gangpb.Claim{Key: 1, Sequence: 4}, &gangpb.Claim{Key: 2, Sequence: 5}
+	h.expectClaim(holder, saved, true)
+	h.expectClaim(holder, rolledBack, true)
+	query := &gangpb.JobCall{Kind: &gangpb.JobCall_QueryClaims{QueryClaims: &gangpb.ClaimQuery{RestartSequence: new(uint64(4))}}}
+	_, err := h.core.CallForJob(holder.GetCoordinator(), &gangpb.CallForJobRequest{Job: getFence(holder), Call: query})
+	h.check(err)
+	call, _ := h.expectDelivery(1, 0)
+	h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{PublishedSequence: 7}})
+	h.expectClaim(waiter, saved, true)
+	h.expectClaim(waiter, rolledBack, false)
 }

@@ -29,7 +29,7 @@ func (a leaderArbiter) callLeader(ctx context.Context, call *gangpb.JobCall) (re
 }
 
 func (a leaderArbiter) RequestClaim(ctx context.Context, claim jobfs.Claim) (jobfs.ClaimResult, error) {
-	request := &gangpb.Claim{Key: claim.Key, Sequence: claim.Sequence, IsLock: claim.IsLock, IsRename: claim.IsRename, IsWithdrawn: claim.IsWithdrawn, FollowsRemoval: claim.FollowsRemoval}
+	request := &gangpb.Claim{Key: claim.Key, Sequence: claim.Sequence, IsLock: claim.IsLock, IsRename: claim.IsRename, FollowsRemoval: claim.FollowsRemoval}
 	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_Claim{Claim: request}})
 	return jobfs.ClaimResult{IsDenied: len(result.GetDeniedKeys()) > 0, IsEnding: result.GetIsEnding(), IsContended: result.GetIsContended()}, err
 }
@@ -39,8 +39,8 @@ func (a leaderArbiter) ListClaimedKeys(ctx context.Context, keys []uint64) ([]ui
 	return result.GetDeniedKeys(), err
 }
 
-func (a leaderArbiter) DescribeOwnClaims(ctx context.Context) (own jobfs.OwnClaims, err error) {
-	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_QueryClaims{QueryClaims: &gangpb.ClaimQuery{}}})
+func (a leaderArbiter) DescribeOwnClaims(ctx context.Context, restartSequence *uint64) (own jobfs.OwnClaims, err error) {
+	result, err := a.callLeader(ctx, &gangpb.JobCall{Kind: &gangpb.JobCall_QueryClaims{QueryClaims: &gangpb.ClaimQuery{RestartSequence: restartSequence}}})
 	for _, claim := range result.GetOwnClaims() {
 		own.Names = append(own.Names, jobfs.Claim{Key: claim.GetKey(), Sequence: claim.GetSequence(), FollowsRemoval: claim.GetFollowsRemoval()})
 	}

@@ -491,3 +491,11 @@ func TestChangeOfAnInheritedFileFollowsTheAncestorsOutput(t *testing.T) {
 		jobfs.ExpectEqual(t, "the warnings and the file after "+script, strings.Join(warnings, "; ")+contents, expected)
 	}
 }
+
+func TestInheritedTailIsNotFoundInsideAnotherLine(t *testing.T) {
+	base := jobfs.CreateFiles(t.TempDir(), map[string]string{"log": ""})
+	first := runInJob(t, jobfs.StartLiveJob(t, base), "echo 1 >>log")
+	jobfs.RunOnHost(base, "echo 11 >>log")
+	successor := jobfs.Must(startCommonSuccessor(t, first, runInJob(t, jobfs.StartLiveJob(t, base), "echo 2 >>log")))
+	jobfs.ExpectEqual(t, "the lines", successor.Mount(0, 0).RunScript(t, "cat log"), "11 1 2")
+}

@@ -420,3 +420,19 @@ func TestOwnEmptyDirectoryStaysHiddenAtEachStepOfAFetch(t *testing.T) {
 		ExpectEqual(t, "the directory after someone else's mkdir", mount.RunScript(t, "ls"), "other")
 	})
 }
+
+func TestWriteAfterARestartReachesAPublishedFileThatTheHostHasTaken(t *testing.T) {
+	j := startPublishingJob(t, nil, PublishedPaths{All: true})
+	j.runAndPublish("echo first >>log")
+	mount, descriptor := j.reopenAfterRestart(j.mounts[0], j.mounts[0].open("log", unix.O_WRONLY|unix.O_APPEND), unix.O_WRONLY|unix.O_APPEND, func() {
+		RunOnHost(j.WorkingDirectory, "mv log log.1")
+		j.Restart()
+		j.server.RecordPublication(j.sequence, j.unwritten)
+		j.Mount(1, 1).RunScript(t, "ls")
+	})
+	j.mounts = []TestMount{mount}
+	Must(unix.Write(descriptor, []byte("second\n")))
+	Check(unix.Close(descriptor))
+	j.publish(Publication{IsFinal: true})
+	ExpectEqual(t, "the files", listFileContents(t, j.WorkingDirectory), "log:second log.1:first")
+}

@@ -16,6 +16,8 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
+const testClaimExtension = 1 << 40
+
 // testClaims is the leader's table for the jobs of a sharedModel.
 type testClaims struct {
 	mu        sync.Mutex
@@ -23,6 +25,7 @@ type testClaims struct {
 	sequences map[uint64]uint64
 	// followsRemoval has Claim.FollowsRemoval by key.
 	followsRemoval sync.Map
+	isLock         map[uint64]bool
 	// outage is held while no call is answered.
 	outage sync.RWMutex
 }
@@ -48,9 +51,10 @@ func (a *testArbiter) RequestClaim(_ context.Context, claim Claim) (ClaimResult,
 		a.denialCount, a.holders[claim.Key].isAwaited = a.denialCount+1, true
 		return ClaimResult{IsDenied: true, IsEnding: a.sequences[claim.Key] != HeldSequence}, nil
 	}
-	if a.followsRemoval.Store(claim.Key, claim.FollowsRemoval); claim.IsWithdrawn {
-		claim.Sequence = 0
+	if a.followsRemoval.Store(claim.Key, claim.FollowsRemoval); a.isLock == nil {
+		a.isLock = map[uint64]bool{}
 	}
+	a.isLock[claim.Key] = claim.IsLock
 	a.holders[claim.Key], a.sequences[claim.Key] = a, claim.Sequence
 	return ClaimResult{}, nil
 }
@@ -61,11 +65,14 @@ func (a *testArbiter) ListClaimedKeys(_ context.Context, keys []uint64) ([]uint6
 	return slices.DeleteFunc(slices.Clone(keys), func(key uint64) bool { return !a.isClaimedByOther(key) }), nil
 }
 
-func (a *testArbiter) DescribeOwnClaims(context.Context) (own OwnClaims, _ error) {
+func (a *testArbiter) DescribeOwnClaims(_ context.Context, restartSequence *uint64) (own OwnClaims, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for key, holder := range a.holders {
 		if holder == a && a.sequences[key] > a.published {
+			if restartSequence != nil && a.sequences[key] > *restartSequence && a.sequences[key] != HeldSequence && !a.isLock[key] {
+				a.sequences[key] = *restartSequence + testClaimExtension
+			}
 			followsRemoval, _ := a.followsRemoval.Load(key)
 			own.Names = append(own.Names, Claim{Key: key, Sequence: a.sequences[key], FollowsRemoval: followsRemoval == true})
 		}
@@ -390,15 +397,6 @@ func TestOnlyEqualMarkersInATestedDirectoryAreAConflict(t *testing.T) {
 	}
 }
 
-func TestRemovedDirectoryThatGuardedNothingIsFreeAtOnce(t *testing.T) {
-	m := startSharedModel(t, 0, "true")
-	m.jobs[0].mount.RunScript(t, "mkdir lock; touch guarded; rmdir lock; mkdir scratch; echo 1 >scratch/file; rm -r scratch")
-	waitUntil(t, "the claim is withdrawn", func() bool {
-		return len(Must(m.jobs[1].claims.ListClaimedKeys(t.Context(), []uint64{claimMkdir.computeKey(m.base + "/scratch")}))) == 0
-	})
-	m.jobs[1].mount.RunScript(t, "mkdir scratch && ! mkdir lock")
-}
-
 func TestRenameOfTheJobsOwnSavedEntryNeedsAClaim(t *testing.T) {
 	m := startSharedModel(t, 0, "mkdir queue")
 	creator, other := m.jobs[0], m.jobs[1]
@@ -478,11 +476,10 @@ func TestClaimThatTheReplayDoesNotRepeatEndsAfterATimeout(t *testing.T) {
 	m := startSharedModel(t, 0, "true")
 	restarted, other := m.jobs[0], m.jobs[1]
 	restarted.mount.RunScript(t, "touch a b c; mkdir lock")
-	sequence := inspectServer(restarted.TestJob, func(s *Server) uint64 { return s.tree.claimSequence })
 	restarted.restart()
 	m.publish(restarted, false)
 	other.mount.RunScript(t, "! mkdir lock")
-	restarted.server.endRolledBackClaims(sequence, 0)
+	restarted.server.endRolledBackClaims(testClaimExtension, 0)
 	m.publish(restarted, false)
 	other.waitForCaches()
 	other.mount.RunScript(t, "mkdir lock")
@@ -524,5 +521,48 @@ func TestSecondConnectionLeavesTheFirstNoOutdatedDatabase(t *testing.T) {
 	ExpectEqual(t, "the first transaction of a connection that the job has never used", setLock(unused, unix.F_RDLCK), error(unix.EIO))
 	for _, descriptor := range descriptors {
 		Check(unix.Close(descriptor))
+	}
+}
+
+func TestNextHolderSeesWhatWasClosedBeforeTheLock(t *testing.T) {
+	m := startSharedModel(t, 0, "touch lock")
+	first, second := m.jobs[0], m.jobs[1]
+	first.mount.RunScript(t, "echo 1 >part; flock lock true; mkdir mutex; rmdir mutex")
+	first.waitForLockClaims(t)
+	second.mount.RunScript(t, "! flock -w 0.3 lock true && ! mkdir mutex")
+	m.publish(first, false)
+	ExpectEqual(t, "the first job's part", second.mount.RunScript(t, "flock lock cat part"), "1")
+}
+
+func TestLoserOfARenameForgetsItsChangeOfAttributes(t *testing.T) {
+	m := startSharedModel(t, 0, "mkdir taken; touch -d @1000 item")
+	for _, j := range m.jobs {
+		j.mount.RunScript(t, "touch -c item; mv item taken/"+j.name+" 2>/dev/null || test ! -e item")
+	}
+	m.publish(m.jobs[1], true)
+	m.publish(m.jobs[0], true)
+	ExpectEqual(t, "the warnings and the files", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "echo * */*"), "taken taken/north")
+}
+
+func TestReplayWinsAMkdirAgainAfterMoreChangesThanBefore(t *testing.T) {
+	m := startSharedModel(t, 0, "true")
+	winner, loser := m.jobs[0], m.jobs[1]
+	winner.mount.RunScript(t, "mkdir results")
+	loser.mount.RunScript(t, "! mkdir results; touch results/loser")
+	m.publish(loser, false)
+	winner.restart()
+	winner.mount.RunScript(t, "touch a b c")
+	m.publish(winner, false)
+	winner.mount.RunScript(t, "mkdir results")
+}
+
+func TestRenameOfATemporaryFileThatWasOpenInASnapshotNeedsNoClaim(t *testing.T) {
+	m := startSharedModel(t, 0, "true")
+	for _, j := range m.jobs {
+		descriptor := j.mount.open("out.tmp", unix.O_WRONLY|unix.O_CREAT)
+		Must(unix.Write(descriptor, []byte(j.name)))
+		j.Checkpoint(j.mount)
+		Check(unix.Close(descriptor))
+		j.mount.RunScript(t, "mv out.tmp "+j.name)
 	}
 }

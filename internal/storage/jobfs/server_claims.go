@@ -24,8 +24,8 @@ const (
 
 // Claim is gangpb.Claim.
 type Claim struct {
-	Key, Sequence                                 uint64
-	IsLock, IsRename, IsWithdrawn, FollowsRemoval bool
+	Key, Sequence                    uint64
+	IsLock, IsRename, FollowsRemoval bool
 }
 
 // OwnClaims describes a job's claims.
@@ -43,7 +43,8 @@ type Arbiter interface {
 	RequestClaim(ctx context.Context, claim Claim) (ClaimResult, error)
 	// ListClaimedKeys returns those of keys that other jobs have claimed.
 	ListClaimedKeys(ctx context.Context, keys []uint64) ([]uint64, error)
-	DescribeOwnClaims(ctx context.Context) (OwnClaims, error)
+	// DescribeOwnClaims takes gangpb.ClaimQuery.RestartSequence, which may be nil.
+	DescribeOwnClaims(ctx context.Context, restartSequence *uint64) (OwnClaims, error)
 	// RequestCut says that GetPublicationDemand has risen.
 	RequestCut()
 }
@@ -78,7 +79,6 @@ type claimState struct {
 	isWatching      bool
 	// rolledBackNames has, by key, the sequences of the claims of operations that the job has yet to repeat.
 	rolledBackNames map[uint64]uint64
-	idleDirectories []idleDirectory
 	// lockVersions is indexed by true path. sweptLockPathCount is its size after the last sweep.
 	lockVersions       map[string]lockVersions
 	sweptLockPathCount int

@@ -231,6 +231,10 @@ func (s *Server) runLockClaim(key uint64, claim *lockClaim) {
 		if changeCount != s.claims.guardedChangeCount {
 			s.requirePublication(s.tree.takeSequence())
 		}
+		// The next holder may also look for the files that the job had closed before it took the lock.
+		if !s.publication.includes(s.publication.lastClose) {
+			s.requirePublication(s.publication.lastClose)
+		}
 		ending := Claim{Key: key, Sequence: s.tree.claimSequence, IsLock: true}
 		if s.publication.includes(ending.Sequence) {
 			ending.Sequence = 0 // After a resume, the arbiter's sequence is behind.
@@ -274,7 +278,7 @@ func (s *Server) watchEndingLocks() {
 		}
 		var own OwnClaims
 		// An error means that the incarnation has ended.
-		if s.callArbiter(func() { own, _ = s.config.Arbiter.DescribeOwnClaims(s.ctx) }, func() {}); own.IsLockAwaited {
+		if s.callArbiter(func() { own, _ = s.config.Arbiter.DescribeOwnClaims(s.ctx, nil) }, func() {}); own.IsLockAwaited {
 			s.awaitEndingLocks()
 		}
 	}
@@ -340,7 +344,6 @@ func (s *Server) recordUnlock(node *Inode) {
 
 // recordGuardedChange follows a change in directory.
 func (s *Server) recordGuardedChange(directory *Inode) {
-	s.claims.idleDirectories = slices.DeleteFunc(s.claims.idleDirectories, func(idle idleDirectory) bool { return directory.Base != nil && !idle.node.contains(directory) })
 	for _, claim := range s.claims.locks {
 		if directory.Base != nil && claim.isUsed() {
 			s.claims.guardedChangeCount++
@@ -351,7 +354,7 @@ func (s *Server) recordGuardedChange(directory *Inode) {
 
 // recordGuardedWrite follows a write to node. Even an append counts, because the next holder may test the file's size.
 func (s *Server) recordGuardedWrite(node *Inode) {
-	if len(s.claims.locks)+len(s.claims.idleDirectories) == 0 || len(node.Links) == 0 || isLogEntry(node.Links[0], s.config.PublishedPaths.Logs) {
+	if len(s.claims.locks) == 0 || len(node.Links) == 0 || isLogEntry(node.Links[0], s.config.PublishedPaths.Logs) {
 		return
 	}
 	s.recordGuardedChange(node.getParent())

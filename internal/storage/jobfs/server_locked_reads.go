@@ -38,8 +38,8 @@ func (s *Server) beginLockedSection(node *Inode) {
 		s.claims.readsSinceLock = map[string]bool{}
 	}
 	// Each job may have created a lock file or database in a directory that it had tested for.
-	if node.live.GetIsExclusive() && node.getParent().live.GetIsExclusive() {
-		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = false })
+	if node.live.GetFollowsTest() {
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.FollowsTest = false })
 	}
 }
 

@@ -30,15 +30,7 @@ const (
 	// rolledBackClaimTimeout exceeds the time between the early cuts of most jobs, which a replay needs to reach its operations.
 	rolledBackClaimTimeout = 5 * time.Minute
 	maxMarkerBytes         = 32
-	// maxIdleDirectoryCount bounds claimState.idleDirectories, which are nested.
-	maxIdleDirectoryCount = 16
 )
-
-// idleDirectory has been created with claim, and the job has since changed nothing outside it.
-type idleDirectory struct {
-	node  *Inode
-	claim Claim
-}
 
 // nameClaim belongs to a call.
 type nameClaim struct {
@@ -122,43 +114,47 @@ func (s *Server) recordMkdir(c *call, node *Inode, create *jobfspb.Create) {
 	}
 	// After a test, every job gets the directory. If each took it for its own, they write the same markers, which must then conflict even if they are equal.
 	if claim != nil && create.FollowsCheck {
-		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
-	}
-	if claim != nil && claim.isGranted && len(s.claims.idleDirectories) < maxIdleDirectoryCount {
-		s.claims.idleDirectories = append(s.claims.idleDirectories, idleDirectory{node, claim.Claim})
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.FollowsTest = true })
 	}
 }
 
-// isExclusiveFile reports whether an equal file of another job is a conflict. In a directory that followed a test, that holds only for a marker or a PID file:
+// isExclusiveFile reports whether an equal file of another job is a conflict. In a directory that followed a test, that also holds for a marker or a PID file, but no larger one:
 // the tasks of an array may each save one configuration there.
 func (n *Inode) isExclusiveFile() bool {
-	return n.live.GetIsExclusive() && (n.size <= maxMarkerBytes || !n.getParent().live.GetIsExclusive())
+	return n.live.GetIsExclusive() || n.live.GetFollowsTest() && n.size <= maxMarkerBytes
 }
 
-// withdrawMkdirClaim precedes the removal of node. A directory that no snapshot has had, and that has guarded no change, leaves nothing to publish.
-func (s *Server) withdrawMkdirClaim(node *Inode) {
-	for _, idle := range s.claims.idleDirectories {
-		if claim := idle.claim; idle.node == node && claim.Sequence > s.publication.saved {
-			claim.IsWithdrawn = true
-			go func() { _, _ = s.config.Arbiter.RequestClaim(s.ctx, claim) }() // Otherwise the claim ends with the next publication.
-		}
-	}
+// mayBePublished reports whether a snapshot has had the job's own entry at its path, and complete. Other jobs may find that before the server learns of its publication.
+func (s *Server) mayBePublished(entry *Link) bool {
+	node, saved := entry.Child, max(s.publication.saved, s.publication.loaded)
+	state := node.closeState
+	wasComplete := !dirformat.IsRegular(node.Mode) || state.sequence > 0 && state.firstSequence <= saved || node.getSharing().publishedSequence > 0
+	return wasComplete && entry.findPathSequence() <= saved
 }
 
-// claimRename precedes the renaming of source. Other jobs may find whatever a snapshot has had at its path, even if that is not published yet.
+// claimRename precedes the renaming of source.
 func (s *Server) claimRename(c *call, source *Link) error {
-	if !source.isBase && !source.isInputOfBase() && source.findPathSequence() > max(s.publication.saved, s.publication.loaded) {
+	if !source.isBase && !source.isInputOfBase() && !s.mayBePublished(source) {
 		return nil
 	}
 	truePath := s.findClaimedPath(source.Parent, source.Name)
 	if truePath == "" {
 		return nil
 	}
-	isDenied, err := s.claimName(c, source.Parent, &lostName{kind: claimRename, truePath: truePath}, source.isBase)
-	if isDenied {
-		return wire.GuestError(unix.ENOENT)
+	// A loser that has only touched the file must not publish that, or the winner would take it for someone else's change.
+	node := source.Child
+	isTouched := source.isInputOfBase() && dirformat.IsRegular(node.Mode) && node.Version == 0 && len(node.Links) == 1
+	isDenied, err := s.claimName(c, source.Parent, &lostName{kind: claimRename, truePath: truePath}, source.isBase || isTouched)
+	if !isDenied {
+		return err
 	}
-	return err
+	if isTouched {
+		if err := prepareChange(c, source.Parent, node); err != nil {
+			return err
+		}
+		s.supersedeEntry(source)
+	}
+	return wire.GuestError(unix.ENOENT)
 }
 
 func describePlaceholder(parent *Inode, mode uint32) *livebase.Status {
@@ -189,7 +185,7 @@ func (s *Server) restoreNameClaims(ctx context.Context) {
 	if s.config.IsRestarted {
 		ctx, cancel := context.WithTimeout(ctx, s.claims.timeout)
 		defer cancel()
-		own, _ := s.config.Arbiter.DescribeOwnClaims(ctx) // A job must start without the arbiter too.
+		own, _ := s.config.Arbiter.DescribeOwnClaims(ctx, new(s.tree.lastSequence)) // A job must start without the arbiter too.
 		s.claims.rolledBackNames = map[uint64]uint64{}
 		var lastClaimSequence uint64
 		for _, claim := range own.Names {

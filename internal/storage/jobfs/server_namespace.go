@@ -145,8 +145,10 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 
 // recordLiveCreation follows the creation and opening of node, and notes whether it may be a lock or a shared log.
 func recordLiveCreation(parent, node *Inode, create *jobfspb.Create) {
-	if parent.Base != nil && (!create.AllowExisting || parent.live.GetIsExclusive()) && !create.IsCopy {
-		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
+	if parent.Base != nil && (!create.AllowExisting || parent.live.GetFollowsTest()) && !create.IsCopy {
+		node.updateLiveState(func(live *jobfspb.LiveState) {
+			live.IsExclusive, live.FollowsTest = !create.AllowExisting, parent.live.GetFollowsTest()
+		})
 	}
 	if parent.Base != nil && create.IsForAppends && parent.Children.Whiteouts[string(create.Name)] == nil {
 		node.updateLiveState(func(live *jobfspb.LiveState) { live.AppendOffset = new(uint64(0)) })
@@ -232,7 +234,6 @@ func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
 	s.tree.forgetLockedAbsence(entry)
 	s.removePlaceholder(entry)
 	s.tree.beginEntryChange(c.node, entry.Name)
-	s.withdrawMkdirClaim(node)
 	s.recordRemoval(entry)
 	s.tree.removeLink(entry, time.Now().UnixNano())
 	s.retainReplacedInode(node)

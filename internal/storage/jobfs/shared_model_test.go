@@ -380,3 +380,40 @@ func (m *sharedModel) runRaceStep(j *sharedJob, w *recordWriter, operation, name
 	}
 	return false
 }
+
+// TestRandomOpenFileLosesNoRecord lets a job write through one descriptor across publications and restarts, while the user changes the file.
+func TestRandomOpenFileLosesNoRecord(t *testing.T) {
+	for seed := range *sharedSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := startSharedModel(t, seed, "echo old >file")
+			j, flags, records := m.jobs[0], unix.O_RDWR|unix.O_APPEND*int(seed%2), []string{"old\n"}
+			descriptor := j.mount.open("file", flags)
+			for step := range 40 {
+				record, operation := fmt.Sprintf("record-%d\n", 100+step), m.pick("write", "sync", "sync", "publish", "publish", "list", "restart", "user-append", "user-edit", "user-rotate")
+				switch t.Log(operation, record); operation {
+				case "write", "sync":
+					Must(unix.Seek(descriptor, 0, unix.SEEK_END))
+					Must(unix.Write(descriptor, []byte(record)))
+					if records = append(records, record); operation == "sync" {
+						Check(unix.Fsync(descriptor))
+					}
+				case "restart":
+					// A restore looks up the names before it opens the files.
+					j.mount, descriptor = j.reopenAfterRestart(j.mount, descriptor, flags, func() { j.restart(); j.mount.RunScript(t, "ls -l") })
+				default:
+					if m.runRaceStep(j, &recordWriter{}, operation, "file", record) {
+						records = append(records, record)
+					}
+				}
+			}
+			Check(unix.Close(descriptor))
+			m.publish(j, true)
+			contents := listFileContents(t, m.base) + " "
+			for _, record := range records {
+				if !strings.Contains(contents, ":"+strings.TrimSpace(record)+" ") {
+					t.Errorf("no file has %q; the warnings are %q", record, m.warnings)
+				}
+			}
+		})
+	}
+}

@@ -69,7 +69,7 @@ func (n *Inode) encodeLiveState() *jobfspb.LiveState {
 	if n.Children == nil || len(n.Children.Whiteouts) == 0 {
 		return n.live
 	}
-	return &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes(), SeenPublication: n.live.GetSeenPublication(), IsExclusive: n.live.GetIsExclusive(), Whiteouts: sortWhiteouts(n.Children.Whiteouts)}
+	return &jobfspb.LiveState{SavedTimes: n.live.GetSavedTimes(), SeenPublication: n.live.GetSeenPublication(), FollowsTest: n.live.GetFollowsTest(), Whiteouts: sortWhiteouts(n.Children.Whiteouts)}
 }
 
 func (t *Tree) decodeLiveState(node *Inode, record *jobfspb.Inode) {
@@ -82,7 +82,7 @@ func (t *Tree) decodeLiveState(node *Inode, record *jobfspb.Inode) {
 		for _, whiteout := range node.live.Whiteouts {
 			t.AddWhiteout(node, whiteout)
 		}
-		node.live = &jobfspb.LiveState{SavedTimes: node.live.SavedTimes, SeenPublication: node.live.SeenPublication, IsExclusive: node.live.IsExclusive}
+		node.live = &jobfspb.LiveState{SavedTimes: node.live.SavedTimes, SeenPublication: node.live.SeenPublication, FollowsTest: node.live.FollowsTest}
 	}
 	node.record = record
 }
@@ -147,7 +147,9 @@ func (t *Tree) detachRenamedDirectory(directory *Inode) {
 // endSharedUse precedes the removal or renaming of n. It was a temporary file, not a lock or a log.
 func (n *Inode) endSharedUse() {
 	if n.live != nil {
-		n.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive, live.AppendOffset = false, nil })
+		n.updateLiveState(func(live *jobfspb.LiveState) {
+			live.IsExclusive, live.FollowsTest, live.AppendOffset = false, false, nil
+		})
 	}
 }
 

@@ -113,6 +113,20 @@ func (r *tailReader) readTails(ctx context.Context, versions []*appendedVersion)
 	return tails, nil
 }
 
+// findLines returns the first offset of part in data, or -1. Text that ends with a newline must also begin a line, or follow a cleared match.
+func findLines(data, part []byte) int {
+	for start := 0; ; {
+		index := bytes.Index(data[start:], part)
+		if index < 0 {
+			return -1
+		}
+		if start += index; start == 0 || data[start-1] == '\n' || data[start-1] == 0 || !bytes.HasSuffix(part, []byte("\n")) {
+			return start
+		}
+		start++
+	}
+}
+
 func (r *tailReader) joinVersions(ctx context.Context, change *pathChange, versions []*appendedVersion) error {
 	comparePrefixes := func(first, second *appendedVersion) int {
 		return cmp.Compare(first.getPrefixLength(), second.getPrefixLength())
@@ -131,14 +145,14 @@ func (r *tailReader) joinVersions(ctx context.Context, change *pathChange, versi
 	unmatched := slices.Clone(suffix)
 	for index, tail := range tails {
 		later := unmatched[tail.prefixLength-start:]
-		if offset := bytes.Index(later, tail.data); offset >= 0 {
+		if offset := findLines(later, tail.data); offset >= 0 {
 			clear(later[offset:][:len(tail.data)])
 			tails[index].data = nil
 		}
 	}
 	change.tails = nil
 	for _, tail := range tails {
-		if firstLine := bytes.SplitAfterN(tail.data, []byte("\n"), 2)[0]; len(firstLine) > 0 && bytes.Contains(unmatched[tail.prefixLength-start:], firstLine) {
+		if firstLine := bytes.SplitAfterN(tail.data, []byte("\n"), 2)[0]; len(firstLine) > 0 && findLines(unmatched[tail.prefixLength-start:], firstLine) >= 0 {
 			return newUnjoinedError("one job has read the file after another had published a part of its lines")
 		}
 		suffix, change.tails = append(suffix, tail.data...), append(change.tails, &jobfspb.InheritedChange_Tail{Author: tail.author, Length: uint64(len(tail.data))})

@@ -478,8 +478,10 @@ type LiveState struct {
 	DivertedPath []byte `protobuf:"bytes,131,opt,name=diverted_path,json=divertedPath,proto3" json:"diverted_path,omitempty"`
 	// Directories only: the published sequence at the start of the newest examination that found this one at its path.
 	SeenPublication uint64 `protobuf:"fixed64,132,opt,name=seen_publication,json=seenPublication,proto3" json:"seen_publication,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A directory: the job created it after a test for its name. A file: the job created it in such a directory, and has not locked it.
+	FollowsTest   bool `protobuf:"varint,1400,opt,name=follows_test,json=followsTest,proto3" json:"follows_test,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LiveState) Reset() {
@@ -615,6 +617,13 @@ func (x *LiveState) GetSeenPublication() uint64 {
 		return x.SeenPublication
 	}
 	return 0
+}
+
+func (x *LiveState) GetFollowsTest() bool {
+	if x != nil {
+		return x.FollowsTest
+	}
+	return false
 }
 
 // LostName describes a file of a live base that the host has renamed, replaced or removed.
@@ -2718,7 +2727,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\tTimeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x10R\x04last\x12\x13\n" +
-	"\x04gaps\x18\x82\x01 \x03(\x10R\x04gaps\"\xff\x04\n" +
+	"\x04gaps\x18\x82\x01 \x03(\x10R\x04gaps\"\xa3\x05\n" +
 	"\tLiveState\x122\n" +
 	"\twhiteouts\x18\x01 \x03(\v2\x14.gang.jobfs.WhiteoutR\twhiteouts\x126\n" +
 	"\vsaved_times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\n" +
@@ -2737,7 +2746,9 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x14unreached_link_count\x183 \x01(\rR\x12unreachedLinkCount\x122\n" +
 	"\tlost_name\x18\x82\x01 \x01(\v2\x14.gang.jobfs.LostNameR\blostName\x12$\n" +
 	"\rdiverted_path\x18\x83\x01 \x01(\fR\fdivertedPath\x12*\n" +
-	"\x10seen_publication\x18\x84\x01 \x01(\x06R\x0fseenPublicationB\x10\n" +
+	"\x10seen_publication\x18\x84\x01 \x01(\x06R\x0fseenPublication\x12\"\n" +
+	"\ffollows_test\x18\xf8\n" +
+	" \x01(\bR\vfollowsTestB\x10\n" +
 	"\x0e_append_offset\"T\n" +
 	"\bLostName\x12\x19\n" +
 	"\bjob_path\x18\x01 \x01(\fR\ajobPath\x12-\n" +
