@@ -34,6 +34,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [save-cost](save-cost.md): The CPU time of a save
 - [disk-account](disk-account.md): One account of disk bytes
 - [replica-replacement](replica-replacement.md): A replica's fault concerns one image
+- [faulty-disks](faulty-disks.md): Leaving a hung disk without a rollback
 
 ## Stragglers and moves
 
@@ -65,6 +66,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [shared-pages](shared-pages.md): Copy-on-write pages of forked processes
 - [freed-pages](freed-pages.md): Pages that `MADV_FREE` has released
 - [mergeable-mappings](mergeable-mappings.md): Keeping `mremap` working after a cut
+- [unsavable-state](unsavable-state.md): State that cannot be saved for a moment
 - [blocked-vfork](blocked-vfork.md): A child of `vfork` that blocks before `execve`
 - [netlink-sockets](netlink-sockets.md): Netlink sockets at a cut
 - [proc-cpu-time](proc-cpu-time.md): Why the CPU time in `/proc` starts again
@@ -83,6 +85,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [quiet-step-time](quiet-step-time.md): Step time against `mpirun` on quiet hosts
 - [stream-failure-detection](stream-failure-detection.md): Telling a reset stream from a program failure
 - [resumable-connections](resumable-connections.md): Sessions that survive outages and resets
+- [stalled-streams](stalled-streams.md): Streams that stay idle after an outage
 - [outbound-connections](outbound-connections.md): Connections that a checkpoint cannot save
 
 ## Files
@@ -116,6 +119,7 @@ Each file records one decision: the problem, the options with their figures, and
 ## Jobs and the queue
 
 - [unattended-night](unattended-night.md): Chains, preemption and output without a client
+- [rights-of-a-recovery](rights-of-a-recovery.md): Which slots a job that has lost hosts may take
 - [who-may-preempt](who-may-preempt.md): Whose jobs a priority may suspend
 - [limits-and-usage](limits-and-usage.md): Limits, the fair order and accounting
 - [batch-as-one-rank](batch-as-one-rank.md): Batch jobs as jobs of one rank
@@ -190,5 +194,5 @@ Each file records one decision: the problem, the options with their figures, and
 
 ## Bugs
 
-[open-bugs](open-bugs.md) has the bugs that remain, and what was tried. Each `bug-*.md` records a fixed bug with its cause, fix, test and cost.
+[open-bugs](open-bugs.md) has the bugs that remain, and what was tried. [known-bug-verdicts](known-bug-verdicts.md) has the state of those of 2566f39d. Each `bug-*.md` records a fixed bug with its cause, fix, test and cost.
 Most have the name of their [reproducer](../test/regression/README.md).
