@@ -47,7 +47,7 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 	case c.mitigator.IsDisturbed():
 		interval.Activity = goodput.Noise
 	}
-	interval.Wait = c.classifyWait(interval)
+	interval.Wait, interval.OmitsProgress = c.classifyWait(interval), c.detector.ticks.callDelays.isOmitting
 	c.ledger.Add(interval)
 }
 

@@ -16,7 +16,9 @@ const maxOmittedCallDelay = 15 * time.Minute
 // callDelays is the time that the clock has omitted in one period.
 type callDelays struct {
 	// isReported is that of the newest report of the coordinator's host.
-	isReported  bool
+	isReported bool
+	// isOmitting is the newest result of omitCallDelay.
+	isOmitting  bool
 	period      callDelayPeriod
 	omittedTime time.Duration
 }
@@ -36,6 +38,7 @@ func (c *Coordinator) observeCallDelays(host string, report *workerpb.Report) {
 // omitCallDelay reports whether the clock stands still for a tick of the given duration.
 func (c *Coordinator) omitCallDelay(duration time.Duration) bool {
 	d, period := &c.detector.ticks.callDelays, callDelayPeriod{isStopping: c.ending.phase == endDecided}
+	d.isOmitting = false
 	// A publication that an open file blocks waits for this clock.
 	if !d.isReported || c.job.GetPublication().GetBlockedTime() != nil {
 		return false
@@ -52,7 +55,7 @@ func (c *Coordinator) omitCallDelay(duration time.Duration) bool {
 	if d.omittedTime >= maxOmittedCallDelay {
 		return false
 	}
-	d.omittedTime += duration
+	d.omittedTime, d.isOmitting = d.omittedTime+duration, true
 	for _, open := range c.operations {
 		if s, isStop := open.(*stop); isStop && s.step != nil {
 			s.step.deadline = s.step.deadline.Add(duration)

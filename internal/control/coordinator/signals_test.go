@@ -79,3 +79,21 @@ func TestSignalThatTheCoordinatorLackedRestartsTheJob(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedCallDoesNotAdvanceAReplayedSignal(t *testing.T) {
+	s := restoreJob(t, 10<<20)
+	s.apply(coordinator.SignalUpdate{Signals: []*gangpb.JobSignal{{Sequence: 1, Number: 10, Incarnation: 1, RunTime: durationpb.New(20 * time.Second)}}})
+	for range time.Minute / coordinator.TickInterval {
+		s.now = s.now.Add(coordinator.TickInterval)
+		for _, host := range s.hosts {
+			s.apply(coordinator.HostReport{Host: host, Report: &workerpb.Report{HasDelayedCall: true}})
+		}
+		s.apply(coordinator.Tick{})
+	}
+	if s.runFor(19 * time.Second); s.hasLine("<- Signal") {
+		t.Error("the signal was delivered within 19 s of the call's end, expected 20 s")
+	}
+	if s.runFor(2 * time.Second); !s.hasLine("<- Signal") {
+		t.Error("the signal was not delivered within 21 s of the call's end, expected 20 s")
+	}
+}

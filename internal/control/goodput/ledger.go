@@ -47,6 +47,8 @@ type Interval struct {
 	Wait       Wait
 	// Load is the most foreign work on any host of the job, in CPUs. It may have a constant part.
 	Load float64
+	// OmitsProgress: a call of the job waited for the cluster, which takes another time in a replay. The accounts are not affected.
+	OmitsProgress bool
 }
 
 type rankState struct {
@@ -185,6 +187,9 @@ func (l *Ledger) GetUnpausedTime() time.Duration {
 
 // Add records the next interval of the job's time.
 func (l *Ledger) Add(interval Interval) {
+	if progressSeconds := l.closed.ProgressSeconds; interval.OmitsProgress {
+		defer func() { l.closed.ProgressSeconds = progressSeconds }()
+	}
 	if l.surveyAge += interval.Duration; l.surveyAge >= surveyInterval {
 		l.surveyRanks()
 	}
