@@ -4,7 +4,8 @@ Found by an independent test of [claims](claims.md) (model-labelled). Tasks that
 
 Cause: HDF5 reads the size and then tries the lock. That call waited for the other job's publication, and moved the descriptor to a larger file.
 
-Fix: an `flock` with `LOCK_NB` that has met another job's claim fails with `EAGAIN` if the size has changed. Its repetition succeeds.
+Fix: an `flock` with `LOCK_NB` fails with `EAGAIN` if the size has changed, and it has met another job's claim or follows an open by under 2 s. Its repetition succeeds.
+Without the second condition, 1 of 19 runs under load still failed, because the publication arrived between the open and the lock.
 
 Test: `test/regression/reports/hdf5-file-is-truncated-after-lock`.
 

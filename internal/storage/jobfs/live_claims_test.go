@@ -566,3 +566,26 @@ func TestRenameOfATemporaryFileThatWasOpenInASnapshotNeedsNoClaim(t *testing.T) 
 		j.mount.RunScript(t, "mv out.tmp "+j.name)
 	}
 }
+
+func TestNoLockIsGrantedWhileTheFirstMovesTheDescriptors(t *testing.T) {
+	m := startSharedModel(t, 0, "printf 0 >db")
+	j := m.jobs[0]
+	descriptors := []int{j.mount.open("db", unix.O_RDWR), j.mount.open("db", unix.O_RDWR), j.mount.open("db", unix.O_RDWR)}
+	for round := 1; round <= 200; round++ {
+		RunOnHost(m.base, fmt.Sprintf("printf %d >next; mv next db", round))
+		results := make(chan string)
+		for _, descriptor := range descriptors {
+			go func() {
+				Check(unix.Flock(descriptor, unix.LOCK_SH))
+				results <- string(Must(readDescriptor(descriptor)))
+			}()
+		}
+		ExpectEqual(t, "the contents under the locks", fmt.Sprint(<-results, " ", <-results, " ", <-results), fmt.Sprint(round, round, round))
+		for _, descriptor := range descriptors {
+			Check(unix.Flock(descriptor, unix.LOCK_UN))
+		}
+	}
+	for _, descriptor := range descriptors {
+		Check(unix.Close(descriptor))
+	}
+}

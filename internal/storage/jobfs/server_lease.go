@@ -43,6 +43,9 @@ type sharingState struct {
 
 	locks       []heldLock
 	lockWaiters []*call
+	// firstLockCall has its lock in locks, and is not answered yet. openTime is that of the newest open.
+	firstLockCall *call
+	openTime      time.Time
 	// interruptedOwners have had no lock request since an interrupted wait.
 	interruptedOwners map[uint64]bool
 	// lockClaim may be nil. Until queryExpiry, a transaction of SQLite does not ask for another job's claim.

@@ -2,6 +2,7 @@ package jobfs
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -142,7 +143,22 @@ func (s *Server) removeLocks(node *Inode, isRemoved func(heldLock) bool) {
 	}
 }
 
+// setLock grants no other lock of a file while its first one is deferred, because that may still move the descriptors to a newer version.
 func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
+	sharing := c.node.getSharing()
+	if first := sharing.firstLockCall; first != nil && first != c && len(sharing.locks) > 0 && request.GetLock().GetType() != jobfspb.Lock_TYPE_UNLOCKED {
+		sharing.lockWaiters = append(sharing.lockWaiters, c)
+		return errDeferred
+	}
+	err := s.executeLockRequest(c, request)
+	if sharing.firstLockCall == c && !errors.Is(err, errDeferred) {
+		sharing.firstLockCall = nil
+		s.resumeCalls(&sharing.lockWaiters)
+	}
+	return err
+}
+
+func (s *Server) executeLockRequest(c *call, request *jobfspb.LockRequest) error {
 	requested, sharing := newRequestedLock(c.mount, request), c.node.getSharing()
 	if sharing.interruptedOwners[request.Owner] {
 		c.lock.followsInterrupt = true
@@ -164,12 +180,15 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 		if c.isFirstLock || requested.needsClaim() {
 			s.beginLockedSection(c.node)
 		}
+		if c.isFirstLock {
+			sharing.firstLockCall = c
+		}
 		// The lock is held while the call is deferred, so that a cancellation need not find it.
 		if s.storeLocks(c.node, locks); c.isFirstLock {
 			if err := s.refreshLockedFile(c); err != nil {
 				return err
 			}
-			if s.isOutdatedDatabase(c.node, requested) {
+			if requested.beginsSQLiteTransaction() && s.hasNewerInode(c.node) {
 				return s.refuseLock(c, requested, unix.EIO)
 			}
 			if err := s.refreshGuardedFiles(c); err != nil {
@@ -185,7 +204,7 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 		// As in Linux, a conversion first drops the old lock, so that two conversions cannot deadlock.
 		if isOwn := func(lock heldLock) bool { return lock.hasSameOwner(requested) }; slices.ContainsFunc(sharing.locks, isOwn) {
 			s.removeLocks(c.node, isOwn)
-			return s.setLock(c, request)
+			return s.executeLockRequest(c, request)
 		}
 	}
 	switch {

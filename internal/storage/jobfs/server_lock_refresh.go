@@ -3,6 +3,7 @@ package jobfs
 import (
 	"errors"
 	"path"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,6 +15,9 @@ import (
 
 // A program opens a file, waits for its lock, and then reads what the previous holder has written in place. But that job's publication has
 // replaced the file. So a file's first lock moves its descriptors to the version at its path, unless the job has unpublished changes.
+
+// recentOpenDuration is how long after an open a newer version means that another job had the lock at that open.
+const recentOpenDuration = 2 * time.Second
 
 // findNewerVersion returns what has replaced c.node at its path, or nil.
 func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
@@ -57,6 +61,8 @@ func (s *Server) refreshLockedFile(c *call) error {
 	switch {
 	case err != nil:
 		return err
+	case node.Base != nil && node.Base.isBusy && !node.Base.isOpen():
+		return s.runBaseTask(c, node, nil) // The opening may find a newer file.
 	case status == nil && c.lock.hasRefreshed:
 		return ignoreGuestError(s.holdBaseFile(c, node))
 	case status == nil || c.lock.hasRefreshed:
@@ -65,7 +71,8 @@ func (s *Server) refreshLockedFile(c *call) error {
 		return s.runBaseTask(c, node, nil)
 	}
 	// HDF5 reads the size before it tries the lock. On Linux, that attempt would have failed while the other job had the lock.
-	if request := c.request.GetSetLock(); c.lock.wasDenied && !request.Wait && request.GetLock().GetIsFlock() && node.size > 0 && status.Size != node.size {
+	wasContended := c.lock.wasDenied || time.Since(node.sharing.openTime) < recentOpenDuration
+	if request := c.request.GetSetLock(); wasContended && !request.Wait && request.GetLock().GetIsFlock() && node.size > 0 && status.Size != node.size {
 		return s.refuseLock(c, newRequestedLock(c.mount, request), unix.EAGAIN)
 	}
 	directory, name := s.tree.findLockedName(node)
@@ -132,7 +139,7 @@ func (s *Server) refreshGuardedFiles(c *call) error {
 // checkTransaction follows SQLite's lock for writing. If the transaction has read an older version, EAGAIN makes SQLite begin it again.
 func (s *Server) checkTransaction(c *call, requested heldLock) error {
 	status, err := s.findNewerVersion(c)
-	if status == nil || errors.Is(err, errDeferred) {
+	if status == nil && !s.hasNewerInode(c.node) || errors.Is(err, errDeferred) {
 		return err
 	}
 	return s.refuseLock(c, requested, unix.EAGAIN)

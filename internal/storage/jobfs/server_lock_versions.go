@@ -86,9 +86,9 @@ func (s *Server) replaceByOlderInode(c *call, entry *Link, older *Inode, status 
 	return wire.GuestError(unix.ESTALE)
 }
 
-// isOutdatedDatabase reports whether the transaction that requested begins would read node, although the job uses a newer inode at its path.
-func (s *Server) isOutdatedDatabase(node *Inode, requested heldLock) bool {
-	if !requested.beginsSQLiteTransaction() || !node.isLostFile() {
+// hasNewerInode reports whether node is a lost file at whose path the job has another inode.
+func (s *Server) hasNewerInode(node *Inode) bool {
+	if !node.isLostFile() {
 		return false
 	}
 	directory, name := s.tree.findLockedName(node)

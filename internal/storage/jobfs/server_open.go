@@ -122,7 +122,7 @@ func (s *Server) openInode(c *call, node *Inode, open *jobfspb.Open) error {
 		_ = s.holdBaseFile(nil, node) // No call waits for the result.
 	}
 	sharing := node.getSharing()
-	if sharing.opens[c.mount] == nil {
+	if sharing.openTime = time.Now(); sharing.opens[c.mount] == nil {
 		sharing.opens[c.mount] = &openState{}
 		c.mount.openInodes[node] = struct{}{}
 	}
