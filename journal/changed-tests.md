@@ -292,7 +292,7 @@ Not restored:
 
 ## Review of the changes since 54c180b9 (2027-01-10)
 
-A reader who wrote none of them (model-labelled) compared each test that lost a line, up to d690a975, and ran only those of `test/fault`, the leader and the coordinator.
+A reader who wrote none of them (model-labelled) compared each test that lost a line, up to 7fbd726f, and ran only those of `test/fault`, the leader and the coordinator.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -306,6 +306,9 @@ A reader who wrote none of them (model-labelled) compared each test that lost a 
 | `TestBlockedChildOfVforkIsFrozenAndNotSaved` | A transient error that names `vfork` | As strict |
 | `leads/cut-ignores-repaired-holders` | Reads the checkpoint's ID | As strict |
 | The broken builds "commit with one replica", "restart after a short pause" and "keep spare slots that a restart has taken" | Follow the source | As strict: the same defects and promises. The first two ran, and were caught |
+| `joblog/reordering_test.go`, `workflows/script-pipe-loses-lines-beside-timings`, `workflows/script-pipe-reorders-task-lines` | Deleted with the matching of lines by their contents | Follows the removal. `workflows/script-pipe-loses-and-repeats-lines` is an expected failure again. **Lost**: a later fix can repeat the two scripts' bugs unnoticed, unless it takes them from before 577894d3 |
+| `TestWithdrawalEndsOnlyTheClaimOfASingleOperation`, `TestRemovedDirectoryThatGuardedNothingIsFreeAtOnce`, `reports/scratch-directory-keeps-its-claim` | Deleted with the withdrawal of claims | Follows the removal. `reports/removed-directory-keeps-its-claim` is an expected failure again, and has the wider case |
+| `TestClaimThatTheReplayDoesNotRepeatEndsAfterATimeout` | Follows the extended sequence | As strict |
 | `TestOutageInEachStepOfAnOperation`, the shared directory's random tests, the dashboard's widths | No restart in "move Place"; hard links by default, so the seeds give other schedules; one more width | Stricter |
 
 The remaining changes add tests, or follow a new signature or a shared helper.

@@ -353,7 +353,12 @@ All runs used 4 CPUs, with up to nine clusters at once, on a machine at load ave
 | 2566f39d | `TestOutageStopsTheTimers` | **Fails**, 2 of 2: the three files have 2 of 110 bytes, and the job was stopped after at most 8.1 and 9.3 of its 18 s |
 | 2566f39d | `TestQueueDoesNotOvertakeAWaitingJob` | **Fails**, 2 of 2: the job waited beyond 32 s although slots existed. The first history was judged again after the correction of the gaps |
 | 9b4aaab1 | The whole package | Passes: 60 faults in its campaigns and these tests, and 273 failed operations, each with its reason |
-| 9b4aaab1 | Both tests | Pass in every repetition, with the broken builds beside them, which are all caught |
+| 9b4aaab1 | Both tests | Pass, 20 of 20 each. The broken builds ran beside them, and all were caught |
+| bfc160bb | Both tests, seed 4102, and the audit's round with default timeouts | Pass: 2, 18 and 28 faults, and 190 failed operations |
+| bfc160bb | The audit's round "scripts", seed 4303 | **Failed once**, and passed once. It also passed with 54c180b9 |
+
+In the failed round a script made no step for 90 s. The random operations moved it without a break, and each move took up to 60 s, with blackouts of 3 to 21 s, while other clusters and a build shared its CPUs.
+Beside one other cluster, the median blackout was 0.48 s, and 0.37 s with 54c180b9. So the load is the probable cause, which is not proven.
 
 An earlier campaign reported three refused migrations, whose wording the checker lacked. Their destinations were full.
 The two tests take about 67 and 45 s under that load, of which the first sleeps for 33. Beside the package's other tests on 4 CPUs, that should add about 30 s.
