@@ -9,4 +9,4 @@ A command that waits for the coordinator would have blocked for the whole partit
 
 Test: `test/regression/core/confirmed-signal-is-never-delivered`, `TestSignalThatTheCoordinatorLackedRestartsTheJob`.
 
-Cost: that replay. The leader assumes that the ranks have run since their last report, so it does not notice a miss if they were paused for most of the partition.
+Cost: that replay. The leader assumes that the ranks have run since their last report while their host is reached, so it does not notice a miss if they were paused for most of the partition.

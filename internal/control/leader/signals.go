@@ -79,8 +79,12 @@ func (c *Core) estimateRankRunTime(j *job) time.Duration {
 	}
 	runTime := checkpoint.GetTimeAccount().GetRunTime() + max(sinceCut, 0)
 	if account := j.progress.GetTimeAccount(); account != nil {
-		// The ranks may have been held or frozen since the cut, and may have run on since the report.
-		runTime = min(runTime, account.GetRunTime()+max(c.uptime-j.progressAt, maxProgressAge))
+		// The ranks may have been held or frozen since the cut. They have run on since the report only while some host reached theirs.
+		unreported := maxProgressAge
+		if j.progress.GetOutage() == nil {
+			unreported = max(unreported, c.hostsByName[j.GetCoordinator()].getReachedAt()-j.progressAt)
+		}
+		runTime = min(runTime, account.GetRunTime()+unreported)
 	}
 	return runTime
 }
