@@ -123,6 +123,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [who-may-preempt](who-may-preempt.md): Whose jobs a priority may suspend
 - [limits-and-usage](limits-and-usage.md): Limits, the fair order and accounting
 - [batch-as-one-rank](batch-as-one-rank.md): Batch jobs as jobs of one rank
+- [batch-checkpoints](batch-checkpoints.md): Why a batch job has no periodic checkpoints
 - [batch-start-rate](batch-start-rate.md): What limits the starts of batch jobs
 - [job-scripts-and-steps](job-scripts-and-steps.md): A script that runs once and calls `mpirun`
 - [slurm-commands](slurm-commands.md): Slurm's commands

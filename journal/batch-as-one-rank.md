@@ -17,7 +17,7 @@ MPI: a job was placed beside ranks, confined to the commodity CPUs, and then thr
 - **Placement** prefers a host without ranks, where a job gets all CPUs until a rank arrives. See [zones](../docs/zones.md).
 - **The trigger of a move is a lasting throttle.** A new request from the MPI job's coordinator would have had to survive failovers and to be merged between jobs. A coordinator renews only a throttle that helps, and the
   hosts' reports already list the throttled jobs, so 2 s of throttling is the same evidence.
-- **Periodic checkpoints only [with `--requeue`](bug-batch-job-loses-all-work.md).** Most batch jobs are short, and a cut freezes them. One is taken on demand: for a move, a publication or a command. Without `--requeue` no restart would read the rank's image, so a publication saves only the directory.
+- **No periodic checkpoints.** Most batch jobs are short, and a cut freezes them. One is taken on demand: for a move, a publication or a command. Without `--requeue` no restart would read the rank's image, so a publication saves only the directory.
 - **State that cannot be saved fails the cut, not the job.** The job runs on and is only throttled. Two features trade mobility for the old behavior in this way:
   - A connection of the job to itself stays in the kernel. A JVM connects IPv4 sockets to dual-stack listeners.
   - The agent records each `stat` of a static program, to keep inode numbers across a move, for 300 to 800 µs on a busy machine. A batch job stops that after 4,096 calls.

@@ -6,8 +6,8 @@ The review ran no test. It checked that each named test exists, and read the ass
 | Verdict | Count | Meaning |
 |---|---|---|
 | fixed | 10 | A passing test covers the bug |
-| partly fixed | 37 | The row says what remains |
-| open | 45 | This includes bugs whose fixes were only rejected for their cost |
+| partly fixed | 36 | The row says what remains |
+| open | 46 | This includes bugs whose fixes were only rejected for their cost |
 | impossible | 4 | The row has an argument that no fix exists |
 | no bug | 3 | No promise covers it |
 | run | 1 | For K100 to K107, which had never run |
@@ -24,7 +24,7 @@ A name such as `leads/NAME` is a script in `test/regression`, and "xfail" marks 
 | K2 | `gang resume` undoes files that consumers have seen | open | No test: the fault checker exempts the case (K89). Not tried. `TestResumePublishesOnlyWhatTheRolledBackRunHasChanged` shows only that other files are not published again |
 | K3 | Faults around a cancellation lose what the stopping job wrote | partly fixed | `clients/full-second-host-loses-canceled-output`: the files get one copy. Remaining: a second disk with no space at all (xfail `clients/second-host-without-space-loses-output`), and no hosts within 30 s, which `TestRepeatedStopEndsWithoutHosts` asserts |
 | K4 | A restore fails after a large open host file is replaced | open | `TestLargeOpenFileNeedsItsDigestOrItsChangeTime` asserts a refusal. [Three options](replaced-host-files.md#data-sets) were examined and not built. The limit of 32 MiB in a live base has no test, and was not tried |
-| K5 | A host failure costs a batch job all its work | partly fixed | `TestBatchJobThatRestartsSavesPeriodically`: every 9 minutes with `--requeue`. Remaining: the default, and state that cannot be saved; [the options](bug-batch-job-loses-all-work.md) |
+| K5 | A host failure costs a batch job all its work | open | No test. Periodic checkpoints with `--requeue` were [built and undone](batch-checkpoints.md) |
 | K6 | A message in the grace period makes a host failure final | open | Xfail `leads/last-message-prevents-repeated-stop`. [Two designs](one-clock-of-running-time.md#messages-of-a-job-that-is-stopping), neither built |
 | K7 | A static program with all signals blocked outruns its paused agent | partly fixed | `leads/paused-agent-lets-masked-program-run`. Remaining, with no test: an agent that is starved or frozen by a cgroup, and a pending `SIGCONT`; [examined, not built](bug-paused-agent-lets-masked-program-run.md). P2 still promises the bound for a starved agent |
 | K8 | A restore of the managers forgets the newest records | partly fixed | `TestFinishedRestoreKeepsAJobWhoseRecordIsOnHostsThatAreDown` and `TestOriginalManagersTakeACommitOfAnUndoneRestore`. Remaining: the last milliseconds (no test; [an option on paper](record-copies.md#who-keeps-a-copy)), and the release after 10 s, which `TestHolderThatSyncsNoRecordDelaysTheReleaseOnlyUntilTheTimeout` asserts |

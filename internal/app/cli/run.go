@@ -136,7 +136,7 @@ func (a *application) newBatchCommand() *cobra.Command {
 		Use:   "batch [flags] [--] PROGRAM [ARGUMENT...]",
 		Short: "Run a command in a host's commodity zone",
 		Long: "Run analytics work in the commodity zone, pass its output through, and exit with its code.\n\n" +
-			"It is throttled or moved when it delays an MPI job, and only --requeue adds periodic checkpoints. As with `gang run`, the\n" +
+			"It is throttled or moved when it delays an MPI job, and takes no periodic checkpoints. As with `gang run`, the\n" +
 			"input directory is its working directory, and the files that it changes are written back.",
 		Example:               "  gang batch -- ./report --day 17\n  gang batch --host host-2 --detach -- gang noise cpu --duration 1m",
 		DisableFlagsInUseLine: true,

@@ -95,9 +95,6 @@ const (
 )
 
 func (c *Coordinator) scheduleFirstCut(launchDuration time.Duration) {
-	if c.job.Spec.IsBatch() && c.job.Spec.RestartsAfterFault() {
-		c.schedulePeriodicBatchCut()
-	}
 	if len(c.job.Checkpoint.GetRanks()) == 0 && !c.job.Spec.IsBatch() {
 		c.schedule.dueTime = c.now.Add(min(max(minFirstCutDelay, firstCutLaunchFactor*launchDuration), c.getInterval()/2))
 		return
