@@ -1,13 +1,13 @@
 # Verdicts on the bugs that were known at 2566f39d
 
-These verdicts are **model-labelled**, by a reviewer who wrote none of the fixes. They come from reading the code, tests, documents and journal at b10d0b0a.
+These verdicts are **model-labelled**, by a reviewer who wrote none of the fixes. They come from reading the code, tests, documents and journal at 5a13be72.
 The review ran no test. It checked that each named test exists, and read the assertions of those behind a fix, except where a row says "not verified".
 
 | Verdict | Count | Meaning |
 |---|---|---|
 | fixed | 10 | A passing test covers the bug |
-| partly fixed | 36 | The row says what remains |
-| open | 46 | This includes bugs whose fixes were only rejected for their cost |
+| partly fixed | 38 | The row says what remains |
+| open | 44 | This includes bugs whose fixes were only rejected for their cost |
 | impossible | 4 | The row has an argument that no fix exists |
 | no bug | 3 | No promise covers it |
 | run | 1 | For K100 to K107, which had never run |
@@ -24,12 +24,12 @@ A name such as `leads/NAME` is a script in `test/regression`, and "xfail" marks 
 | K2 | `gang resume` undoes files that consumers have seen | open | No test: the fault checker exempts the case (K89). Not tried. `TestResumePublishesOnlyWhatTheRolledBackRunHasChanged` shows only that other files are not published again |
 | K3 | Faults around a cancellation lose what the stopping job wrote | partly fixed | `clients/full-second-host-loses-canceled-output`: the files get one copy. Remaining: a second disk with no space at all (xfail `clients/second-host-without-space-loses-output`), and no hosts within 30 s, which `TestRepeatedStopEndsWithoutHosts` asserts |
 | K4 | A restore fails after a large open host file is replaced | open | `TestLargeOpenFileNeedsItsDigestOrItsChangeTime` asserts a refusal. [Three options](replaced-host-files.md#data-sets) were examined and not built. The limit of 32 MiB in a live base has no test, and was not tried |
-| K5 | A host failure costs a batch job all its work | open | No test. Periodic checkpoints with `--requeue` were [built and undone](batch-checkpoints.md) |
+| K5 | A host failure costs a batch job all its work | open | No test. Periodic checkpoints with `--requeue` were [built and undone](batch-checkpoints.md), because a job with an outbound connection failed from them |
 | K6 | A message in the grace period makes a host failure final | open | Xfail `leads/last-message-prevents-repeated-stop`. [Two designs](one-clock-of-running-time.md#messages-of-a-job-that-is-stopping), neither built |
 | K7 | A static program with all signals blocked outruns its paused agent | partly fixed | `leads/paused-agent-lets-masked-program-run`. Remaining, with no test: an agent that is starved or frozen by a cgroup, and a pending `SIGCONT`; [examined, not built](bug-paused-agent-lets-masked-program-run.md). P2 still promises the bound for a starved agent |
 | K8 | A restore of the managers forgets the newest records | partly fixed | `TestFinishedRestoreKeepsAJobWhoseRecordIsOnHostsThatAreDown` and `TestOriginalManagersTakeACommitOfAnUndoneRestore`. Remaining: the last milliseconds (no test; [an option on paper](record-copies.md#who-keeps-a-copy)), and the release after 10 s, which `TestHolderThatSyncsNoRecordDelaysTheReleaseOnlyUntilTheTimeout` asserts |
 | K9 | One damaged block or one rack can take the last copy | partly fixed | `TestRedirectedCopyStaysOutOfItsWritersRack`. Remaining, not tried: a cut's first plan prefers room and speed to another rack, and no restart falls back to an older checkpoint. `TestLossOfBothCopies` asserts the named failure |
-| K10 | An idle background server is killed while other ranks need it | open | `TestBackgroundVerdicts` asserts the kill within one VM. [Termination is undecidable](background-processes.md), but that does not cover this case: waiting until all ranks have exited was not tried, and no test has a caller in another VM |
+| K10 | An idle background server is killed while other ranks need it | open | Xfail `leads/idle-server-is-killed-early`. Termination is undecidable, but this case is not: the server could stay until all ranks have exited. [Two designs](background-processes.md#what-remains), neither built |
 | K11 | Direct transfers into a shared mapping can be lost | open | No test. [Three options](mapped-files.md#another-file-systems-transfer-into-a-mapping-lost-its-data) were examined and not built. That Linux allows no fix is not verified |
 
 ## Wrong answers
@@ -37,7 +37,7 @@ A name such as `leads/NAME` is a script in `test/regression`, and "xfail" marks 
 | ID | Bug | Verdict | Evidence |
 |---|---|---|---|
 | K12 | A pipe keeps the lines of a rolled-back run | impossible | A line that is printed before its checkpoint cannot be taken back, so a pipe is either prompt or exact. [The exact default](redirected-output.md#the-default-for-a-pipe) was built and stalled programs. Xfail `leads/pipe-keeps-rolled-back-number` |
-| K13 | Locks in a live base exclude no other job | partly fixed | `reports/array-tasks-update-under-locks`. Remaining: other users' jobs, jobs that do not publish, programs outside the cluster, and locks on directories (xfail `reports/directory-flock-excludes-no-job`); [the list](claims.md#what-remains) |
+| K13 | Locks in a live base exclude no other job | partly fixed | `reports/array-tasks-update-under-locks`. Remaining: other users' jobs, jobs that do not publish, programs outside the cluster, locks on directories (xfail `reports/directory-flock-excludes-no-job`), and a file that was opened before another's lock (xfail `reports/unwritten-descriptor-misses-handover`); [the list](claims.md#what-remains) |
 | K14 | A file overwritten for 30 s is published half written | partly fixed | Pauses no longer count (`core/pause-publishes-half-written-file`), and SQLite is exempt (`TestDatabaseIsNeverPublishedInsideATransaction`). The main case remains, and `TestReopenedFileKeepsItsPositionInTheOrder` asserts it; [the options](publication.md#a-file-that-is-opened-again). So does the order of a file that is closed twice |
 | K15 | A restart repeats outbound requests | impossible | The server takes no part in a cut, so a job that restarts cannot know or undo what it received. Nothing fences a write that follows its check either. Failing a job with `--no-requeue` instead was [built and taken back](slurm-commands.md) |
 | K16 | A job misses changes of a published file that it holds | partly fixed | `directory/open-published-file-ignores-host-change`. Remaining, with no test: a locked or mapped file, and one with several names ([why](handover.md#what-remains)); and an edit in place that keeps the size and time, which was not tried |
@@ -132,18 +132,18 @@ A name such as `leads/NAME` is a script in `test/regression`, and "xfail" marks 
 | ID | Bug | Verdict | Evidence |
 |---|---|---|---|
 | K87 | CI runs no reproducer of the remedies for noise | open | They are still in `idle-machine.txt`. CI gained tests on models and recordings, such as `TestRankOfEachRecordedShapeGetsARemedyOnlyIfItSlowsTheJob` |
-| K88 | Most cluster tests do not use the default timeouts | open | Not tried. `TestOutages` and `TestCampaignWithDefaults` use them |
-| K89 | The fault checker accepts products that a resume undoes | partly fixed | `checkProducts` now exempts only batch jobs. It still exempts a product that a checkpoint published during the cancellation |
-| K90 | A job once made no progress under continual moves | partly fixed | `TestMPI` no longer lengthens its pauses, and fails at 500 moves. [48 runs needed at most 21](continuous-integration.md#what-was-still-left-to-chance). The cause is not verified |
+| K88 | Most cluster tests do not use the default timeouts | partly fixed | `TestOutageStopsTheTimers` and `TestQueueDoesNotOvertakeAWaitingJob` use them too. Most cluster tests still do not, and all 30 kinds of fault meet them only outside CI |
+| K89 | The fault checker accepts products that a resume undoes | partly fixed | `checkProducts` now exempts only what is first seen once a cancellation has ended a batch job, or 1 s before. That is still the behavior of K2 |
+| K90 | A job once made no progress under continual moves | partly fixed | `TestMPI` no longer lengthens its pauses, and fails at 500 moves. [48 runs needed at most 21](continuous-integration.md#what-was-still-left-to-chance). The cause is not verified, and an audit round has since stood still for 90 s under moves (K94) |
 | K91 | The test of holds after a lost replica tolerated a hold | partly fixed | `campaign/held-after-replica-loss` forbids any, but CI no longer runs it. `campaign/commit-after-replica-loss` requires only the commits |
 | K92 | A broken build was not always caught | partly fixed | `TestBrokenBuilds` waits for events. Most of its cuts still meet ranks at a gate, and a second restart within 5 s of a power loss still passes |
 | K93 | Seven tests each failed once under load | open | `TestOutages` had K74. A stalled disk [may explain two](continuous-integration.md#what-was-still-left-to-chance). No cause is verified for the others |
-| K94 | Some rounds of the audit were not judged, or were dropped | open | `TestAudit` was not run again |
-| K95 | The fault checker does not judge failed operations | open | Not tried |
+| K94 | Some rounds of the audit were not judged, or were dropped | open | The rounds with outages or large ranks were not run again. The round "scripts" of `TestAudit` [failed in one of two runs](fault-testing.md#timers-failed-operations-and-waits-for-slots), with 90 s without a step under moves |
+| K95 | The fault checker does not judge failed operations | partly fixed | Each failed operation now needs evidence for its error (`TestCheckOperations`, whose cases are not verified). The 5 s after a fault and the exempt checkpoint request [remain](fault-testing.md#timers-failed-operations-and-waits-for-slots) |
 | K96 | Three reproducers pass on any of several attempts | fixed | `campaign/fatal-signal-saved-in-hold`, `checkpoints/crash-in-save-blocks-checkpoints` and `checkpoints/moved-files-need-source` make one attempt |
 | K97 | The emulated machines tolerate stalls of 15 minutes | open | Their waits are still 900 s. Not tried |
 | K98 | The test of presaved output timed out once | fixed | `checkpoints/presaved-output-survives-crash-and-move`. This review checked the change: it writes 38.9 MB, at most 16.8 MB stay unsaved, and it waits for 20 MB |
-| K99 | Changes of tests lost some coverage | partly fixed | Restored: a second signal (`leads/batch-rename-gets-eintr`), and `NODE_FAIL` in a unit test (`TestOnlyAJobThatEndsWithItsHostIsNodeFailed`). The other four cases and both looser bounds remain |
+| K99 | Changes of tests lost some coverage | partly fixed | Restored: a second signal (`leads/batch-rename-gets-eintr`), `NODE_FAIL` in a unit test (`TestOnlyAJobThatEndsWithItsHostIsNodeFailed`), and one bound (`TestDetectionTimeRaisesTheLossToFailures`). The other four cases were not tried, and the bound for survivors stays looser |
 
 ## Never run before
 
@@ -152,8 +152,8 @@ A name such as `leads/NAME` is a script in `test/regression`, and "xfail" marks 
 | K100 | A night of 40 large jobs on 1,200 hosts | not run | It is still only [a model](../docs/performance.md#the-whole-night-modelled) |
 | K101 | Recovery, the space check, the standby and pre-copies at full size | run | Once, in [the fifth run](full-size-job.md#the-fifth-run). Not with a real model, and not after the later fixes |
 | K102 | Live bases on NFS between machines, or on other file systems | not run | `test/qemu/check-nfs` has one kernel. Claims have not run on NFS at all |
-| K103 | The audit with large ranks, noise, other users and other MPIs | not run | `TestAudit` was not run again or extended |
-| K104 | The audit of limits, chains, restores, stalls, quarantine and signals | not run | Not as an audit. Independent tests (model-labelled) covered some of these, and their finds are in `test/regression` |
+| K103 | The audit with large ranks, noise, other users and other MPIs | not run | Only two other rounds of `TestAudit` were run again |
+| K104 | The audit of limits, chains, restores, stalls, quarantine and signals | not run | The campaign now checks time limits and grace periods. Independent tests (model-labelled) covered some of the rest, and their finds are in `test/regression` |
 | K105 | Slow replicas, chains and deliveries in the simulation | not run | Only the first now is: `TestSlowReplicaHostIsReplacedWithinTheCut`. `TestRankMovesToAHolderOnlyWithRoomForItsChanges` covers only the reservation of a move to a holder |
 | K106 | Outages before Linux 6.15, mappings on 6.12, and AMX | not run | The emulated Linux 6.1 runs no outage |
 | K107 | Very wide scripts and clusters, and real applications in CI | not run | `scripts/checkskips/allowed.go` still lets CI skip `-large-ranks` and `-full` |
