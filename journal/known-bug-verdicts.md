@@ -119,7 +119,7 @@ A name such as `leads/NAME` is a script in `test/regression`, and "xfail" marks 
 | K77 | Thousands of ranks miss the targets for launch, pause and restart | open | Benchmarks only. Not tried or measured since [the last run](wide-jobs.md) |
 | K78 | The control plane misses its targets at the largest sizes | open | Benchmarks only. Not tried or measured since [the last run](wide-jobs.md) |
 | K79 | The standby fetches too little, and recovery is slow | open | No test of the coordinator's directory or of an early load; not tried. The earlier fix of the fetch [has now run](full-size-job.md#the-sequence-on-nine-and-on-29-machines) with ranks of 8 GB |
-| K80 | A stopping agent gives up, and its jobs roll back | partly fixed | `operator/agent-stop-without-leader-rolls-back` and `TestStopFallsBackFromAMoveToCutsUntilOneCommits`. The agent still stops after `stop_timeout`, and gives up a batch job after a minute |
+| K80 | A stopping agent gives up, and its jobs roll back | partly fixed | `operator/agent-stop-without-leader-rolls-back` and `TestStopFallsBackFromAMoveToCutsUntilOneCommits`. The agent still stops after `stop_timeout` or a minute without a leader, and gives up a batch job after a minute |
 | K81 | An agent on a cloned disk evicts its paused original | partly fixed | `operator/clone-evicts-paused-original`. Remaining: a clone with the original's address, and an original that is silent beyond the eviction timeout |
 | K82 | Some faulty links are missed, and some busy disks quarantined | open | No test; not tried |
 | K83 | Pauses, moves and rollbacks miss their targets | open | Benchmarks only. [Sweep windows](sweep-windows.md) give ranks of 8 GB pauses of 46 to 109 ms. The listed cases were not measured again |

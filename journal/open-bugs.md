@@ -35,6 +35,9 @@ Further tests of 2566f39d and of the fixes reported 56, 26 and then 49 bugs, of 
 Of the last 49, 26 were in shared directories, most of them in claims and locks. A third test of claims for locks found one regression, so [they stay](claims.md#the-third-test).
 46 of the 49 are fixed, two of those by undoing a fix. The others are `unwritten-descriptor-misses-handover` and two forms of `script-pipe-loses-and-repeats-lines`.
 
+The contradictions between documents about a fault's effect on results, the cost of a failure, the causes of restarts, and the atomicity and order of publications were resolved by stating the exceptions. The product is unchanged there, so those exceptions remain open bugs.
+Two promises are still broken: some moves cost more than they gain, and a starved agent does not hold every program. Three adopted scripts of `reports` pass with a note if they lose their race, and only Go tests then cover their bugs.
+
 No tester has had these last changes: open published files at a restore (6cc4c22b), SQLite connections at a lock's handover (7fbd726f), the last fixes of the job's clock and of signals, and the handover of a drained coordinator.
 No fix of shared directories since 54c180b9 has run on NFS: one attempt timed out on overloaded CPUs.
 

@@ -8,7 +8,9 @@ import (
 const (
 	// A stopping agent without jobs waits for no leader that has been silent for leaderAbsenceTimeout.
 	leaderAbsenceTimeout = 8 * time.Second
-	stopPollInterval     = 20 * time.Millisecond
+	// With jobs it waits for managerRestartTimeout. A longer wait would delay each shutdown that also stops the managers.
+	managerRestartTimeout = time.Minute
+	stopPollInterval      = 20 * time.Millisecond
 )
 
 // stopState is what decides when an agent that was asked to stop does so.
@@ -48,10 +50,11 @@ func (a *agent) mayStop() bool {
 // expectsLeader reports whether the wait for the leader's permission goes on. A host with jobs waits for the managers' return,
 // because no checkpoint commits without them. Without jobs, the permission is not worth an election.
 func (a *agent) expectsLeader() bool {
-	isRecent := time.Since(a.getLeaderContactTime()) < leaderAbsenceTimeout
+	absence := time.Since(a.getLeaderContactTime())
+	isRecent := absence < leaderAbsenceTimeout
 	switch {
 	case a.stop.hasJobs.Load():
-		return true
+		return absence < managerRestartTimeout || a.stop.hasSession.Load()
 	case a.stop.isPermitted.Load():
 		return isRecent || a.stop.hasSession.Load()
 	}
