@@ -41,6 +41,16 @@ Two promises are still broken: some moves cost more than they gain, and a starve
 No tester has had these last changes: open published files at a restore (6cc4c22b), SQLite connections at a lock's handover (7fbd726f), the last fixes of the job's clock and of signals, and the handover of a drained coordinator.
 No fix of shared directories since 54c180b9 has run on NFS: one attempt timed out on overloaded CPUs.
 
+## On an idle machine, at 833bab35
+
+| Check | Result |
+|---|---|
+| The scripts of `noise`, three times | 11 passed each time. **`rank-follows-its-batch-neighbor` failed twice**, waiting for the batch job's move, and its one pass took 121 s. The other 17 scripts for an idle machine passed once |
+| LAMMPS with noise on one rank | 48 of 48 episodes were named, after 0.5 s at the median, and re-pinned |
+| LAMMPS without noise, 12 runs of 320 s | No remedy, but 13 detections, and a reported goodput of 0.90 to 0.999 |
+| `scaled-night` with a presave, a rack's failure, and two jobs | The right output, no aborted cut, and no restart without a fault |
+| `scaled-night` with `SHAPE=wide RANK_MIB=128` | The right output, but **29 aborted cuts and a second restart** after one host failure. One host could not write its image, probably for a full disk |
+
 ## What the fixes leave
 
 None of these has a script.
