@@ -126,6 +126,7 @@ type ClientPublication struct {
 	SizeBytes         uint64   `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
 	Warnings          []string `protobuf:"bytes,7,rep,name=warnings" json:"warnings,omitempty"`
 	UnwrittenPaths    [][]byte `protobuf:"bytes,8,rep,name=unwritten_paths,json=unwrittenPaths" json:"unwritten_paths,omitempty"`
+	LogCount          uint64   `protobuf:"varint,1401,opt,name=log_count,json=logCount" json:"log_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -214,6 +215,13 @@ func (x *ClientPublication) GetUnwrittenPaths() [][]byte {
 		return x.UnwrittenPaths
 	}
 	return nil
+}
+
+func (x *ClientPublication) GetLogCount() uint64 {
+	if x != nil {
+		return x.LogCount
+	}
+	return 0
 }
 
 type ListRelatedOutputsRequest struct {
@@ -1234,7 +1242,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x16is_in_output_directory\x18\x04 \x01(\bR\x13isInOutputDirectory\x12=\n" +
 	"\vpublication\x18\x98\x02 \x01(\v2\x1a.gang.v1.ClientPublicationR\vpublication\x12\x1b\n" +
 	"\bconflict\x18\xf8\n" +
-	" \x01(\tR\bconflict\"\xe0\x02\n" +
+	" \x01(\tR\bconflict\"\xfe\x02\n" +
 	"\x11ClientPublication\x12=\n" +
 	"\frequeue_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\x125\n" +
 	"\bcut_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\x12-\n" +
@@ -1245,7 +1253,9 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12'\n" +
-	"\x0funwritten_paths\x18\b \x03(\fR\x0eunwrittenPaths\"U\n" +
+	"\x0funwritten_paths\x18\b \x03(\fR\x0eunwrittenPaths\x12\x1c\n" +
+	"\tlog_count\x18\xf9\n" +
+	" \x01(\x04R\blogCount\"U\n" +
 	"\x19ListRelatedOutputsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12&\n" +
 	"\x0fawaited_job_ids\x18\x02 \x03(\tR\rawaitedJobIds\"{\n" +

@@ -2552,6 +2552,8 @@ type DeliverOutputResponse struct {
 	UnwrittenPaths [][]byte `protobuf:"bytes,7,rep,name=unwritten_paths,json=unwrittenPaths" json:"unwritten_paths,omitempty"`
 	// The final transfer has kept its record for a repetition. A request with discards_originals deletes that.
 	HasKeptRecord bool `protobuf:"varint,1400,opt,name=has_kept_record,json=hasKeptRecord" json:"has_kept_record,omitempty"`
+	// How many of file_count are Slurm logs.
+	LogCount      uint64 `protobuf:"varint,1401,opt,name=log_count,json=logCount" json:"log_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2640,6 +2642,13 @@ func (x *DeliverOutputResponse) GetHasKeptRecord() bool {
 		return x.HasKeptRecord
 	}
 	return false
+}
+
+func (x *DeliverOutputResponse) GetLogCount() uint64 {
+	if x != nil {
+		return x.LogCount
+	}
+	return 0
 }
 
 var File_api_gangpb_control_proto protoreflect.FileDescriptor
@@ -2891,7 +2900,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12=\n" +
 	"\x13unwritten_ancestors\x18\x02 \x03(\v2\f.gang.v1.JobR\x12unwrittenAncestors\x120\n" +
 	"\x14publishes_open_files\x18\x03 \x01(\bR\x12publishesOpenFiles\x12-\n" +
-	"\x12discards_originals\x18\x04 \x01(\bR\x11discardsOriginals\"\xb6\x02\n" +
+	"\x12discards_originals\x18\x04 \x01(\bR\x11discardsOriginals\"\xd4\x02\n" +
 	"\x15DeliverOutputResponse\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1d\n" +
@@ -2904,7 +2913,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\rblocking_path\x18\x06 \x01(\tR\fblockingPath\x12'\n" +
 	"\x0funwritten_paths\x18\a \x03(\fR\x0eunwrittenPaths\x12'\n" +
 	"\x0fhas_kept_record\x18\xf8\n" +
-	" \x01(\bR\rhasKeptRecord*\x85\x01\n" +
+	" \x01(\bR\rhasKeptRecord\x12\x1c\n" +
+	"\tlog_count\x18\xf9\n" +
+	" \x01(\x04R\blogCount*\x85\x01\n" +
 	"\fContinuation\x12\x14\n" +
 	"\x10CONTINUATION_RUN\x10\x00\x12\x18\n" +
 	"\x14CONTINUATION_SUSPEND\x10\x01\x12\x18\n" +

@@ -667,6 +667,8 @@ type JobRecord struct {
 	CancelRequestIds []string `protobuf:"bytes,900,rep,name=cancel_request_ids,json=cancelRequestIds" json:"cancel_request_ids,omitempty"`
 	// The generation of the job's checkpoint when it last submitted, canceled or signaled a job. A replay from an earlier one repeats that.
 	CallGeneration *gangpb.Generation `protobuf:"bytes,901,opt,name=call_generation,json=callGeneration" json:"call_generation,omitempty"`
+	// The newest checkpoint whose publication wrote a file other than a log. A resume from an earlier one undoes that file.
+	PublishedFileCheckpointId uint64 `protobuf:"varint,1401,opt,name=published_file_checkpoint_id,json=publishedFileCheckpointId" json:"published_file_checkpoint_id,omitempty"`
 	// The job's usage up to save_time. Its removal adds that to the owner's UsageRecords.
 	Usage []*DailyUsage `protobuf:"bytes,340,rep,name=usage" json:"usage,omitempty"`
 	// The jobs that this one has submitted and whose records are gone, in the order of their removals.
@@ -957,6 +959,13 @@ func (x *JobRecord) GetCallGeneration() *gangpb.Generation {
 		return x.CallGeneration
 	}
 	return nil
+}
+
+func (x *JobRecord) GetPublishedFileCheckpointId() uint64 {
+	if x != nil {
+		return x.PublishedFileCheckpointId
+	}
+	return 0
 }
 
 func (x *JobRecord) GetUsage() []*DailyUsage {
@@ -1508,7 +1517,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
 	"quarantine\x127\n" +
-	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xa5\x0f\n" +
+	"\vmaintenance\x18\xd4\x02 \x01(\v2\x14.gang.v1.MaintenanceR\vmaintenance\"\xe7\x0f\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1548,7 +1557,9 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x1bcommit_restored_incarnation\x18\xbc\x05 \x01(\x04R\x19commitRestoredIncarnation\x12*\n" +
 	"\x10decision_version\x18\xbd\x05 \x01(\x04R\x0fdecisionVersion\x12-\n" +
 	"\x12cancel_request_ids\x18\x84\a \x03(\tR\x10cancelRequestIds\x12=\n" +
-	"\x0fcall_generation\x18\x85\a \x01(\v2\x13.gang.v1.GenerationR\x0ecallGeneration\x120\n" +
+	"\x0fcall_generation\x18\x85\a \x01(\v2\x13.gang.v1.GenerationR\x0ecallGeneration\x12@\n" +
+	"\x1cpublished_file_checkpoint_id\x18\xf9\n" +
+	" \x01(\x04R\x19publishedFileCheckpointId\x120\n" +
 	"\x05usage\x18\xd4\x02 \x03(\v2\x19.gang.state.v1.DailyUsageR\x05usage\x12O\n" +
 	"\x12submission_results\x18\x86\a \x03(\v2\x1f.gang.state.v1.SubmissionResultR\x11submissionResults\x122\n" +
 	"\x06claims\x18\xb6\a \x03(\v2\x19.gang.state.v1.SavedClaimR\x06claims\"\xeb\x01\n" +
