@@ -35,7 +35,7 @@ and to the remedies. Their slowest links carried 45, 55 and 152 MiB/s.
 
 ## Ranks of 7 GiB under the first release
 
-Each group ran it after [b528f77](../docs/performance.md#ranks-of-7-gib). Its run with a silent failure filled a disk, and has no figure.
+Each group ran it after [b528f77](#ranks-of-7-gib-under-the-second-release). Its run with a silent failure filled a disk, and has no figure.
 
 | Measure | 31b3b2c |
 |---|---|
@@ -181,3 +181,51 @@ By the method of [the newer runs](../docs/performance.md#start-rate-of-batch-job
 | Version | Jobs a second | Submission, s | Agents | Their children | Manager | Clients |
 |---|---|---|---|---|---|---|
 | f933ef9f, one run | 22 | 17.6 | 60 | 43 | 29 | 17 |
+
+## 256 ranks at 3de6d07
+
+In the `night` of seed 1, the quiet ratio was 1.00, the disturbed ratio 0.772 and the goodput 0.77. It reported 0.719. Plain MPI under that noise had a disturbed ratio of 1.07.
+
+## Ranks of 7 GiB under the second release
+
+`deep` has 4 ranks of 7 GiB, 40% dirty, on 4 + 2 machines, and 6.7 minutes of steps. Three groups ran it in the mode `idle`, at b528f77. In those versions, the first cut comes while the model fills its memory, so the second saves nearly all of it.
+
+| Measure | b528f77 |
+|---|---|
+| Quiet ratio | 1.01, 0.97, 1.30 |
+| Disturbed ratio | 0.951, 0.920, 0.962 |
+| Reported, which includes the first save before step 0 | **0.914, 0.887, 0.922** |
+| The second save, s | 22, 37, 64 |
+| Its pause, s | 0.26, 0.32, 0.33 |
+| Job time lost to it, s | **16, 26, 11** |
+| Its rate, MiB/s a host; the slowest links had 116, 124 and 70 | 327, 197, 115 |
+
+In one run with a silent failure and an interval of 4 minutes, steps advanced after 20.8 s. `T` was 32.6 s.
+
+## A rank of 1 GiB at cf4df8e
+
+Three runs on a less busy server than that of b528f77, in ms.
+
+| Measure | Dirty | cf4df8e | b528f77 | Target | Roofline |
+|---|---|---|---|---|---|
+| Pause | 1% | 13 (11-20) | 17 (11-20) | 20 | 0.6-0.8, a copy on two CPUs |
+| Pause | 100% | 97 (83-124) | **127 (116-159)** | 125 | 59-87 |
+| Time lost | 1% | 14 (10-19) | 14 (7-18) | | |
+| Time lost | 100% | 100 (56-258) | 143 (138-229) | | |
+| From a `SIGKILL` of the agent to the next step | Both | 1,294 (1,210-1,454) | 1,490 (1,170-1,814) | 3,000 + `T` | 854-1,756, the image at the disk's write rate |
+
+## The CPU time of a save under the fourth release
+
+`bench/speed memory --mebibytes 1024 --dirty-percent 100 --phases checkpoint --checkpoints 3` gives the agents' CPU time from one checkpoint to the next, with the capture and the collection. Cells give
+the median and range of nine checkpoints in three runs, on a machine with 32 CPUs of which 20 ran other clusters. That load inflates the CPU times.
+
+| Measure | Shortly before 888f259 | Target |
+|---|---|---|
+| Sender, CPU s per GiB | **3.26 (2.40-3.96)** | 1.6 |
+| Receiver | **1.96 (1.58-2.61)** | 1.1 |
+| Rate over loopback, MB/s | 374 (274-486) | |
+
+## LAMMPS at 2433092d
+
+`test/regression/noise/lib/measure_lammps 17 0` runs LAMMPS on four ranks under `sbatch`, and takes 17% of one rank's CPU for 4 s. In three runs at 2433092d on 32 AMD EPYC CPUs, 48 of 51 episodes were named and re-pinned,
+45 of them within 1 s and half within 0.5 s. In the other three the step grew by less than 5%. 14 minutes without noise had no detection.
