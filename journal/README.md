@@ -169,6 +169,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [noise-benchmark](noise-benchmark.md): Noise that is defined by what it does to plain MPI
 - [full-size-job](full-size-job.md): 256 ranks of 8 GB
 - [scaled-night](scaled-night.md): That job's proportions on one machine
+- [measurements-after-the-fault-fixes](measurements-after-the-fault-fixes.md): Their cost, and the noise scripts on an idle machine
 - [cost-of-the-fixes](cost-of-the-fixes.md): Three suspected regressions of speed
 - [first-separate-machines](first-separate-machines.md): The first run on separate machines
 - [many-ranks-on-one-machine](many-ranks-on-one-machine.md): 256 ranks on one machine

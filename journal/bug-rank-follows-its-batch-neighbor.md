@@ -8,4 +8,19 @@ Fix: ranks avoid the destination of a harmful batch job of their host, during it
 
 Test: `test/regression/noise/rank-follows-its-batch-neighbor`, `TestRankDoesNotFollowItsThrottledNeighbor`.
 
-Cost: none. **The batch job's move is still slow.** Lifting its CPU limit during each freeze left 36 to 41 s and let it slow the rank again, so that was not kept. Its first scan took 18 s. By the code, a scan freezes the whole VM, here 128 busy threads on two CPUs, at least once for each of its 16 processes.
+Cost: none.
+
+## The slow move
+
+The script still timed out in most runs, because the batch job's move took 45 to 120 s. A scan of a running VM froze all of it twice for each process: to register its mappings, and to end its direct I/O.
+Each of the 128 threads needs a CPU to stop, and the throttle leaves the job 0.02 of one. In a trace, the first scan had 35 freezes of 0.04 to 38 s, and took 74 s.
+
+| Option | Result |
+|---|---|
+| Lift the CPU limit during each freeze | 36 to 41 s, and the job slowed the rank again. Not kept |
+| A direct move, with no scan | Not built: its unpaced transfer would take the link of the rank that the move is to help |
+| One freeze for the whole scan | Not built: a rank under a shell would pause for the scan of all its memory |
+| One freeze after all scans, for direct I/O | Not built: between a scan and that freeze, the other series could take a protected page for unchanged |
+| Scan the processes concurrently, and let each freeze serve all that wait for one | Kept: 9, 33 and 17 s on a busy machine, where two runs before it took 53 s and timed out |
+
+Test: `TestProcessesOfAPresaveShareOneFreeze`. A VM with one process is scanned as before. **A single freeze of a throttled job can still take many seconds.**

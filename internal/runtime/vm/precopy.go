@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gang-cluster/gang/internal/base/proctree"
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
@@ -127,26 +129,46 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, options 
 		return nil, err
 	}
 	options.Live, options.OmitsPages, options.GetStepTime = true, true, vm.config.GetStepTime
-	for _, p := range c.processes {
+	if err := c.addRunningPages(ctx, options); err != nil {
+		c.snapshot.Discard()
+		return nil, err
+	}
+	maps.Copy(vm.hostFiles, c.snapshot.hostFiles)
+	return c.snapshot, nil
+}
+
+// addRunningPages captures the processes concurrently, so that they share the freezes that each needs.
+func (c *capture) addRunningPages(ctx context.Context, options memory.Options) (firstError error) {
+	const maxConcurrentCount = 32
+	vm := c.vm
+	snapshots, captureErrors := make([]*memory.Snapshot, len(c.processes)), make([]error, len(c.processes))
+	var captures errgroup.Group
+	captures.SetLimit(maxConcurrentCount)
+	for index, p := range c.processes {
+		options := options
 		options.Sharing = p.sharing
 		options.Freeze = func(ctx context.Context, visit func([]memory.Mapping)) error {
 			return vm.freezeForTracker(ctx, p.pid, visit)
 		}
-		pages, err := p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)
-		if err != nil && (procfs.IsProcessGone(err) || !vm.trackers[p.saved.Pid].hasAddressSpace()) {
+		captures.Go(func() error {
+			snapshots[index], captureErrors[index] = p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)
+			return nil
+		})
+	}
+	_ = captures.Wait()
+	for index, p := range c.processes {
+		switch err := captureErrors[index]; {
+		case err == nil:
+			c.addPages(p, snapshots[index])
+		case procfs.IsProcessGone(err) || !vm.trackers[p.saved.Pid].hasAddressSpace():
 			// The process has exited or called execve. Only a new tracker replaces its whole region.
 			vm.closeTrackers(func(pid int32) bool { return pid == p.saved.Pid })
 			p.saved.Mappings = nil
-			continue
+		case firstError == nil:
+			firstError = fmt.Errorf("capture the pages of process %d: %w", p.saved.Pid, err)
 		}
-		if err != nil {
-			c.snapshot.Discard()
-			return nil, fmt.Errorf("capture the pages of process %d: %w", p.saved.Pid, err)
-		}
-		c.addPages(p, pages)
 	}
-	maps.Copy(vm.hostFiles, c.snapshot.hostFiles)
-	return c.snapshot, nil
+	return firstError
 }
 
 // addRunningMembers adds the children of the init that lead a session.
@@ -215,6 +237,10 @@ func visitMappings(pid int, visit func([]memory.Mapping)) error {
 func (vm *VM) runWhileFrozen(ctx context.Context, function func() error) error {
 	vm.freezeMu.Lock()
 	defer vm.freezeMu.Unlock()
+	return vm.runWhileFrozenLocked(ctx, function)
+}
+
+func (vm *VM) runWhileFrozenLocked(ctx context.Context, function func() error) error {
 	if vm.isFrozen.Load() {
 		return function()
 	}
@@ -261,5 +287,5 @@ func (vm *VM) freezeForTracker(ctx context.Context, pid int, visit func([]memory
 	if visit == nil && vm.aioContexts.hasContext(pid) {
 		return memory.ErrTransfersPending
 	}
-	return vm.runWhileFrozen(ctx, func() error { return visitMappings(pid, visit) })
+	return vm.runInSharedFreeze(ctx, func() error { return visitMappings(pid, visit) })
 }

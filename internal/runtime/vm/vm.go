@@ -161,6 +161,7 @@ type VM struct {
 	identities      identityState
 	hostPathTracker hostPathTracker
 	aioContexts     aioContexts
+	sharedFreeze    sharedFreeze
 	// isStopRequested says that the caller has stopped the guest, and so will also continue a restored copy.
 	isStopRequested atomic.Bool
 
