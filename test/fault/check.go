@@ -64,11 +64,11 @@ type jobHistory struct {
 
 type checker struct {
 	Report
-	faults, accounts []Record
-	jobs             map[int]*jobHistory
+	faults, accounts, quarantines []Record
+	jobs                          map[int]*jobHistory
 	// slotCounts has each host that has an observer.
 	slotCounts map[string]int
-	// changeTimes are those of the statuses, exits, faults and recoveries. recoveryTimes are those of the recoveries.
+	// changeTimes are those of the statuses, exits, faults, quarantines and recoveries. recoveryTimes are those of the recoveries.
 	changeTimes, recoveryTimes []time.Duration
 	// observerGaps are in the order of their ends. gaps is their union.
 	observerGaps, gaps []Period
@@ -112,12 +112,14 @@ func (c *checker) getJob(number int) *jobHistory {
 }
 
 func (c *checker) addRecord(record Record) {
-	if record.Status != nil || record.Exit != nil || record.Fault != nil || record.IsRecovered {
+	if record.Status != nil || record.Exit != nil || record.Fault != nil || record.IsRecovered || record.QuarantinedHost != "" {
 		c.changeTimes = append(c.changeTimes, record.Time)
 	}
 	switch {
 	case record.IsRecovered:
 		c.recoveryTimes = append(c.recoveryTimes, record.Time)
+	case record.QuarantinedHost != "":
+		c.quarantines = append(c.quarantines, record)
 	case record.Submit != nil:
 		job := c.getJob(record.Submit.Job)
 		job.shape, job.lifetime = record.Submit.Shape, Period{record.Time, math.MaxInt64}

@@ -135,6 +135,7 @@ func startCustomCluster(t *testing.T, gangPath string, seed uint64, shapes []Sha
 	startTime := time.Now()
 	c.history, err = OpenHistory(filepath.Join(c.recordDirectory, "history.jsonl"), func() time.Duration { return time.Since(startTime) })
 	requireSuccess(t, err)
+	c.logs.setHistory(c.history)
 	c.logs.appendLine("test", "the history starts at "+startTime.Format(time.RFC3339Nano))
 	c.workload = &Workload{History: c.history, Client: api, GangPath: gangPath, StepperPath: stepperPath, Directory: filepath.Join(c.recordDirectory, "jobs")}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -142,6 +143,7 @@ func startCustomCluster(t *testing.T, gangPath string, seed uint64, shapes []Sha
 		c.cancel()
 		c.tasks.Wait()
 		api.Close()
+		c.logs.setHistory(nil)
 		c.history.Close()
 	})
 	if slices.ContainsFunc(shapes, Shape.isScript) {

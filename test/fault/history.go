@@ -35,6 +35,8 @@ type Record struct {
 	Gap *Period `json:"gap,omitempty"`
 	// IsRecovered marks a time at which all nodes serve and all jobs advance. Until then, the hosts of earlier faults count as unavailable.
 	IsRecovered bool `json:"is_recovered,omitempty"`
+	// QuarantinedHost is a host whose quarantine the leader has just logged.
+	QuarantinedHost string `json:"quarantined_host,omitempty"`
 }
 
 // Submit is the start of an attached `gang run`. Jobs are identified by the recorder's own numbers.

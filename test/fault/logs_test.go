@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"syscall"
 	"testing"
@@ -17,6 +18,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
+
+var quarantinePattern = regexp.MustCompile(`^host (\S+) is quarantined: `)
 
 // logRecord holds the fields of a node's log record that triggers use.
 type logRecord struct {
@@ -38,7 +41,9 @@ type logServer struct {
 	// file receives the lines of all nodes.
 	file *queuedWriter
 	// trigger must not wait for a node.
-	trigger   func(logRecord)
+	trigger func(logRecord)
+	// history, once it is set, receives the quarantines.
+	history   *History
 	leader    string
 	hasPanics bool
 	// eventCounts counts the logged events by type. A coordinator and the leader may each log the same one.
@@ -76,6 +81,12 @@ func (s *logServer) setTrigger(trigger func(logRecord)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.trigger = trigger
+}
+
+func (s *logServer) setHistory(history *History) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.history = history
 }
 
 // getLeader returns the manager that last logged its election.
@@ -116,6 +127,9 @@ func (f *logFile) Write(_ context.Context, _ fs.FileHandle, data []byte, _ int64
 	s.eventCounts[record.Event]++
 	if record.Event == "leader_elected" {
 		s.leader = record.Node
+	}
+	if match := quarantinePattern.FindStringSubmatch(record.Message); match != nil && s.history != nil {
+		s.history.Append(Record{QuarantinedHost: match[1]})
 	}
 	if s.trigger != nil {
 		s.trigger(record)

@@ -37,18 +37,35 @@ func (c *checker) listSampleTimes(period Period) []time.Duration {
 	return append([]time.Duration{period.StartTime}, c.changeTimes[first:last]...)
 }
 
-// getRecoveryTime returns when fault has no effect any more.
-func (c *checker) getRecoveryTime(fault Record) time.Duration {
-	index, _ := slices.BinarySearch(c.recoveryTimes, fault.Fault.EndTime)
+// getRecoveryTime returns the first time from startTime on at which all nodes served.
+func (c *checker) getRecoveryTime(startTime time.Duration) time.Duration {
+	index, _ := slices.BinarySearch(c.recoveryTimes, startTime)
 	if index == len(c.recoveryTimes) {
 		return math.MaxInt64
 	}
 	return c.recoveryTimes[index]
 }
 
-// countFreeSlots returns, by host, the slots that no selected job uses for its ranks or its migration.
+// listQuarantinedHosts returns the hosts that were quarantined in period after a fault of their own. The leader may measure a
+// link only after the recovery from its fault. A recovery right after a quarantine may rest on an older list of hosts.
+func (c *checker) listQuarantinedHosts(period Period) (hosts []string) {
+	for _, record := range c.quarantines {
+		hasHadFault := slices.ContainsFunc(c.faults, func(fault Record) bool {
+			return fault.Time <= record.Time && fault.Fault.includes(record.QuarantinedHost)
+		})
+		if hasHadFault && record.Time <= period.EndTime && period.StartTime < c.getRecoveryTime(c.getDeadline(record.Time, switchoverPeriod)) {
+			hosts = append(hosts, record.QuarantinedHost)
+		}
+	}
+	return hosts
+}
+
+// countFreeSlots returns, by host in service, the slots that no selected job uses for its ranks or its migration.
 func (c *checker) countFreeSlots(now time.Duration, isSelected func(*jobHistory) bool) map[string]int {
 	freeSlots := maps.Clone(c.slotCounts)
+	for _, host := range c.listQuarantinedHosts(Period{now, now}) {
+		delete(freeSlots, host)
+	}
 	for _, job := range c.jobs {
 		if status := job.getStatus(now); job.isSubmitted(now) && !job.shape.isBatch() && isSelected(job) {
 			for _, host := range status.VMHosts {
@@ -115,7 +132,7 @@ func (c *checker) canStart(job *jobHistory, waitTime, now time.Duration) bool {
 		return other != job && !hasOvertaken
 	})
 	for _, fault := range c.faults {
-		if fault.Time <= now && now < c.getRecoveryTime(fault) {
+		if fault.Time <= now && now < c.getRecoveryTime(fault.Fault.EndTime) {
 			// A fault without hosts may be one of the managers. Any fault may take the spare slots that admission needs.
 			if len(fault.Fault.Hosts) == 0 || isQueued(job) {
 				return false

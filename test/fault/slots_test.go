@@ -55,6 +55,7 @@ func TestCheckSlotWaits(t *testing.T) {
 		"long wait behind a larger job": {start().submit(2, 2).submit(3, 1).wait(60).finish(2).startOn(3, "b").finish(3), nil},
 		"admission during a fault":      {start().fail("b").submit(2, 1).wait(60).recoverCluster().startOn(2, "b").finish(2), nil},
 		"admission after a fault":       {start().fail("b").submit(2, 1).recoverCluster().wait(31).startOn(2, "b").finish(2), violation},
+		"admission during a quarantine": {start().fail("b").recoverCluster().quarantine("b").submit(2, 1).wait(60).recoverCluster().startOn(2, "b").finish(2), nil},
 		"recovery without slots":        {startFull().fail("a").endIncarnation().wait(60).finish(2).place(2, "b"), nil},
 		"recovery beside a free slot":   {start().fail("a").endIncarnation().wait(30).place(2, "b"), violation},
 		"recovery without a holder":     {start().fail("a").setState(1, gangpb.JobState_JOB_STATE_RECOVERING, "waiting for a host that holds it").wait(60).place(2, "b"), nil},
