@@ -47,7 +47,10 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 	case c.mitigator.IsDisturbed():
 		interval.Activity = goodput.Noise
 	}
-	interval.Wait, interval.OmitsProgress = c.classifyWait(interval), c.detector.ticks.callDelays.isOmitting
+	// The ranks may or may not compute while a call waits. A signal must not be replayed early, so the wait counts
+	// toward the time at which a signal is sent, and not toward that at which it is due again.
+	interval.OmitsProgress = c.detector.ticks.callDelays.isOmitting && len(c.listUndueSignals()) > 0
+	interval.Wait = c.classifyWait(interval)
 	c.ledger.Add(interval)
 }
 

@@ -77,10 +77,15 @@ func (c *Coordinator) listDueSignals() []*gangpb.JobSignal {
 	return c.job.Signals[:count]
 }
 
+// listUndueSignals returns the signals that follow those of listDueSignals.
+func (c *Coordinator) listUndueSignals() []*gangpb.JobSignal {
+	return c.job.Signals[len(c.listDueSignals()):]
+}
+
 // repeatReplayForSignals restarts a job whose ranks have ended before a signal was due, if a further replay can
 // deliver it sooner. It reports whether it has.
 func (c *Coordinator) repeatReplayForSignals() bool {
-	missed := omitWarnings(c.job.Signals[len(c.listDueSignals()):])
+	missed := omitWarnings(c.listUndueSignals())
 	return len(missed) > 0 && !c.ending.isPending() &&
 		c.restartForSignal(fmt.Sprintf("the replay ended before signal %d was delivered again", missed[0].Number))
 }
@@ -140,9 +145,9 @@ func (c *Coordinator) hasKillSignal() bool {
 	return slices.ContainsFunc(c.job.Signals, func(signal *gangpb.JobSignal) bool { return syscall.Signal(signal.Number) == syscall.SIGKILL })
 }
 
-// reportMissedSignals runs when the ranks end, which they may do sooner in a replay than they would have at first.
+// reportMissedSignals runs when the ranks end or are stopped, which may be sooner in a replay than a signal was sent.
 func (c *Coordinator) reportMissedSignals() {
-	for _, signal := range omitWarnings(c.job.Signals[len(c.listDueSignals()):]) {
+	for _, signal := range omitWarnings(c.listUndueSignals()) {
 		c.emitMissedSignal(signal, "after the restart, the ranks ended before the running time at which signal %d was sent")
 	}
 }

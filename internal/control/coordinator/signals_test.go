@@ -97,3 +97,30 @@ func TestDelayedCallDoesNotAdvanceAReplayedSignal(t *testing.T) {
 		t.Error("the signal was not delivered within 21 s of the call's end, expected 20 s")
 	}
 }
+
+func TestDelayedCallCountsTowardTheTimeOfALaterSignal(t *testing.T) {
+	s := restoreJob(t, 10<<20)
+	for range 30 * time.Second / coordinator.TickInterval {
+		s.now = s.now.Add(coordinator.TickInterval)
+		for _, host := range s.hosts {
+			s.apply(coordinator.HostReport{Host: host, Report: &workerpb.Report{HasDelayedCall: true}})
+		}
+		s.apply(coordinator.Tick{})
+	}
+	s.apply(coordinator.SignalUpdate{Signals: []*gangpb.JobSignal{{Sequence: 1, Number: 10, Incarnation: 1, RunTime: durationpb.New(29 * time.Second)}}})
+	if !s.hasLine("<- Signal") {
+		t.Error("the running time is below 29 s after a call of 30 s, expected it to include the call")
+	}
+}
+
+func TestStopReportsTheSignalsThatTheReplayHasNotReached(t *testing.T) {
+	for runTime, isReportExpected := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		s := restoreJob(t, 10<<20)
+		s.apply(coordinator.SignalUpdate{Signals: []*gangpb.JobSignal{{Sequence: 1, Number: 10, Incarnation: 1, RunTime: durationpb.New(runTime)}}})
+		s.runFor(5 * time.Second)
+		s.apply(coordinator.StopRequest{Result: &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_CANCELED, IsForced: true}})
+		if s.answerPending(t, &datadriven.TestData{}); s.hasLine("signal 10 was sent") != isReportExpected {
+			t.Errorf("with a signal at %v, the effects are %q, expected signal_missed: %t", runTime, s.lines, isReportExpected)
+		}
+	}
+}

@@ -76,6 +76,9 @@ func (s *stop) completeStep(c *Coordinator, answers results) {
 		return
 	}
 	e.phase, c.schedule.abortCount, c.schedule.retryTime = endStopped, 0, time.Time{}
+	if e.result.State == e.stopRequest.GetState() {
+		c.reportMissedSignals()
+	}
 	c.endOperation(s, nil)
 	c.saveOutput()
 }
