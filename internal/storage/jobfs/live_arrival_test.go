@@ -421,6 +421,32 @@ func TestOwnEmptyDirectoryStaysHiddenAtEachStepOfAFetch(t *testing.T) {
 	})
 }
 
+func TestRotationAfterAHandoverRepeatsNoLine(t *testing.T) {
+	for name, test := range map[string]struct{ earlyHostScript, lateHostScript, expectedFiles string }{
+		"rotated while open":        {"mv log log.1", "", "log:second log.1:old log.1:first other:data"},
+		"rotated before the output": {"echo foreign >>log", "mv log log.1", "log:second log.1:old log.1:first log.1:foreign other:data"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			j := startPublishingJob(t, map[string]string{"log": "old\n"}, PublishedPaths{All: true})
+			j.runAndPublish("echo first >>log")
+			descriptor := -1
+			if test.lateHostScript == "" {
+				descriptor = j.mounts[0].open("log", unix.O_WRONLY|unix.O_APPEND)
+			}
+			RunOnHost(j.WorkingDirectory, test.earlyHostScript)
+			j.runAndPublish("ls -l; echo data >other")
+			if descriptor < 0 {
+				descriptor = j.mounts[0].open("log", unix.O_WRONLY|unix.O_APPEND)
+			}
+			Must(unix.Write(descriptor, []byte("second\n")))
+			Check(unix.Close(descriptor))
+			RunOnHost(j.WorkingDirectory, test.lateHostScript)
+			j.publish(Publication{IsFinal: true})
+			ExpectEqual(t, "the files", listFileContents(t, j.WorkingDirectory), test.expectedFiles)
+		})
+	}
+}
+
 func TestWriteAfterARestartReachesAPublishedFileThatTheHostHasTaken(t *testing.T) {
 	j := startPublishingJob(t, nil, PublishedPaths{All: true})
 	j.runAndPublish("echo first >>log")

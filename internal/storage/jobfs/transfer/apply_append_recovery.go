@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -37,14 +38,21 @@ func (a *applier) planAppend(entry *jobfspb.Entry, existing fs.FileInfo) {
 }
 
 // forgetEndedTails precedes the saving of the record, because the transfer may replace or remove those files.
+// It does neither to a superseded file, whose tail stays so that mayAppend does not attribute its absence to a transfer.
 func (a *applier) forgetEndedTails() {
-	tails := a.record.tails
-	a.record.tails = map[string]*jobfspb.OutputRecord_Tail{}
+	isKept := map[string]bool{}
+	for name := range a.record.tails {
+		isKept[name] = len(a.supersededVersions[getJobPath(name)]) > 0
+	}
+	for _, entry := range slices.Concat(a.changes.Removals, a.changes.OutputRemovals) {
+		delete(isKept, string(entry.Path))
+	}
 	for _, entry := range a.changes.Entries {
-		if name := string(entry.Path); entry.AppendOffset != nil && tails[name] != nil {
-			a.record.tails[name] = tails[name]
+		if name := string(entry.Path); a.record.tails[name] != nil {
+			isKept[name] = entry.AppendOffset != nil
 		}
 	}
+	maps.DeleteFunc(a.record.tails, func(name string, _ *jobfspb.OutputRecord_Tail) bool { return !isKept[name] })
 }
 
 // recoverRotatedTails adds to the record what an interrupted transfer has appended to files that someone has since renamed within their directories.
