@@ -102,6 +102,34 @@ func TestRestartFindsALargeOpenFileThatTheHostHasRenamed(t *testing.T) {
 	ExpectEqual(t, "the beginning", string(Must(readDescriptor(descriptor))[:3]), "old")
 }
 
+func TestCheckpointSavesALargeOpenFileThatTheHostHasRemoved(t *testing.T) {
+	for _, hostScript := range []string{"rm grid", "echo new >next; mv next grid"} {
+		t.Run(hostScript, func(t *testing.T) {
+			base := CreateFiles(t.TempDir(), map[string]string{"grid": "old"})
+			Check(os.Truncate(base+"/grid", maxSavedOpenBytes+1))
+			j := StartLiveJob(t, base)
+			mount := j.Mount(0, 0)
+			descriptor := mount.open("grid", unix.O_RDONLY)
+			RunOnHost(base, hostScript)
+			// The result of an examination that exceeds linkCountTimeout applies to the next snapshot.
+			j.Checkpoint(mount)
+			waitUntil(t, "the server has examined the file", func() bool { return inspectServer(j, (*Server).hasUnlinkedBaseFile) })
+			_, descriptor = j.reopenAfterRestart(mount, descriptor, unix.O_RDONLY, j.Restart)
+			defer unix.Close(descriptor)
+			ExpectEqual(t, "the beginning", string(Must(readDescriptor(descriptor))[:3]), "old")
+		})
+	}
+}
+
+func (s *Server) hasUnlinkedBaseFile() bool {
+	for node := range s.openBaseFiles {
+		if node.Base.isOpen() && node.Base.hasNoHostLink {
+			return true
+		}
+	}
+	return false
+}
+
 func TestResumeRestoresTheOriginalIntoTheOpenFile(t *testing.T) {
 	for name, test := range map[string]struct{ hostScript, laterScript, expectedFiles string }{
 		"overwritten":       {"", "echo undone >restart", "restart:new"},

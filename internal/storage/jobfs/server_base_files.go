@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,8 +19,14 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
-// maxSavedOpenBytes is the size above which a checkpoint lacks the contents of an open file of a live base, unless it is mapped or removed.
-const maxSavedOpenBytes = 32 << 20
+const (
+	// maxSavedOpenBytes is the size above which a checkpoint lacks the contents of an open file of a live base, unless it is mapped or removed.
+	maxSavedOpenBytes = 32 << 20
+	// maxHostRemovedBytes bounds the total size of the larger files that are saved only because refreshOpenLinkCounts has found them removed.
+	maxHostRemovedBytes = 4 << 30
+	// linkCountTimeout bounds the delay of a snapshot by a slow base. A later result applies to the next snapshot.
+	linkCountTimeout = 100 * time.Millisecond
+)
 
 // runBaseTask runs task without the lock, unless node is busy with another. task returns what to do with the lock. c, which may be nil, waits for either.
 func (s *Server) runBaseTask(c *call, node *Inode, task func() (finish func() error)) error {
@@ -87,7 +94,7 @@ func (s *Server) holdBaseFile(c *call, node *Inode) error {
 func (n *Inode) releaseBaseFile() {
 	if n.Base.isOpen() && !n.Base.isBusy {
 		go n.Base.file.Close()
-		if n.Base.file, n.record = nil, nil; n.live.GetIsExecuted() {
+		if n.Base.file, n.Base.hasNoHostLink, n.record = nil, false, nil; n.live.GetIsExecuted() {
 			n.updateLiveState(func(live *jobfspb.LiveState) { live.IsExecuted = false })
 		}
 	}
@@ -262,9 +269,43 @@ func (t *Tree) listUploadedBasesIn(node *Inode) (nodes []*Inode) {
 	return nodes
 }
 
+// refreshOpenLinkCounts precedes a snapshot, without the lock. It finds the large open files that the host has removed or replaced, which no lookup may have shown.
+func (s *Server) refreshOpenLinkCounts() {
+	s.mu.Lock()
+	completions, pendingCount := make(chan struct{}, len(s.openBaseFiles)), 0
+	for node := range s.openBaseFiles {
+		base := node.Base
+		if !base.isOpen() || node.size <= maxSavedOpenBytes || node.live.GetIsSaved() || base.isLinkCountPending || base.hasNoHostLink {
+			continue
+		}
+		base.isLinkCountPending, pendingCount = true, pendingCount+1
+		go func(file *os.File) {
+			status, err := s.config.Base.StatFile(s.ctx, file)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			base.isLinkCountPending, base.hasNoHostLink = false, err == nil && status != nil && status.LinkCount == 0 && base.file == file
+			completions <- struct{}{}
+		}(base.file)
+	}
+	s.mu.Unlock()
+	for timeout := time.After(linkCountTimeout); pendingCount > 0; pendingCount-- {
+		select {
+		case <-completions:
+		case <-timeout:
+			return
+		}
+	}
+}
+
 // saveOpenBaseFiles puts the contents of open files into the next snapshot, so that a restart survives their replacement on the host.
 func (s *Server) saveOpenBaseFiles() {
 	maps.DeleteFunc(s.openBaseIdentities, func(_ baseIdentity, node *Inode) bool { return !node.Base.isOpen() })
+	hostRemovedBytes := uint64(0)
+	for node := range s.openBaseFiles {
+		if node.Base.isOpen() && node.Base.hasNoHostLink {
+			hostRemovedBytes += node.size
+		}
+	}
 	for node := range s.openBaseFiles {
 		if !node.Base.isOpen() {
 			delete(s.openBaseFiles, node)
@@ -277,7 +318,8 @@ func (s *Server) saveOpenBaseFiles() {
 		if isMapped != node.live.GetIsMapped() {
 			node.updateLiveState(func(live *jobfspb.LiveState) { live.IsMapped = isMapped })
 		}
-		if node.live.GetIsSaved() || node.Base.isBusy || node.size > maxSavedOpenBytes && !isMapped && !node.isUnlinked() {
+		isRemoved := node.isUnlinked() || node.Base.hasNoHostLink && hostRemovedBytes <= maxHostRemovedBytes
+		if node.live.GetIsSaved() || node.Base.isBusy || node.size > maxSavedOpenBytes && !isMapped && !isRemoved {
 			continue
 		}
 		s.saveBaseFile(node)

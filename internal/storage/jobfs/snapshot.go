@@ -31,6 +31,7 @@ type Snapshot struct {
 // Snapshot captures the directory without copying file contents. The snapshots of the volumes belong to
 // it if no rank has run since its last Mount.Flush.
 func (s *Server) Snapshot() (*Snapshot, error) {
+	s.refreshOpenLinkCounts()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failure != nil {

@@ -38,6 +38,8 @@ type baseState struct {
 	changeTime int64
 	// file is set while a rank has the inode open, so that the host cannot take it away.
 	file *os.File
+	// isLinkCountPending is set while refreshOpenLinkCounts examines file. hasNoHostLink means that it has found no link.
+	isLinkCountPending, hasNoHostLink bool
 	// wasRemoved means that the server has seen a directory at its path, and then missed it.
 	wasRemoved bool
 	// waiters are executed again when the opening or copying that isBusy announces has ended.
