@@ -81,7 +81,7 @@ func (c *Client) writePublication(ctx context.Context, job *gangpb.Job, address 
 			return err
 		}
 		written.FileCount, written.SizeBytes, written.Warnings = uint64(summary.WrittenFileCount), summary.WrittenBytes, nil
-		written.UnwrittenPaths = summary.UnwrittenPaths
+		written.UnwrittenPaths, written.LogCount = summary.UnwrittenPaths, uint64(summary.WrittenLogCount)
 		for _, warning := range summary.Warnings {
 			written.Warnings = append(written.Warnings, strings.ToValidUTF8(warning, "?"))
 		}

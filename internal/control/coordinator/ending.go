@@ -53,7 +53,7 @@ type ending struct {
 	stopRequest *gangpb.JobResult
 	// previousCheckpointID is the job's checkpoint when endCutting began.
 	previousCheckpointID uint64
-	// hasStopCut is set once the cut before the stop has committed, in this incarnation or an earlier one.
+	// hasStopCut is set once the cut before the stop has committed, in this incarnation or an earlier one. A batch job never repeats its stop, and does not set it.
 	hasStopCut bool
 	exits      map[uint32]*workerpb.RankExit
 	// abnormalExitTime is when the first abnormal exit was reported, or when a later outage ended.
@@ -158,7 +158,7 @@ func (c *Coordinator) advanceStopCut() {
 	if e.stopRequest.IsRepeated && !c.isRunning() {
 		return
 	}
-	if !c.isRunning() || e.stopRequest.IsForced || e.stopRequest.IsRepeated || c.job.Spec.IsBatch() {
+	if !c.isRunning() || e.stopRequest.IsForced || e.stopRequest.IsRepeated || !c.needsStopCut() {
 		e.hasStopCut = e.stopRequest.IsRepeated
 		e.decideFromStopRequest("")
 		return
@@ -183,7 +183,7 @@ func (c *Coordinator) advanceStopCut() {
 	case c.job.Checkpoint.GetId() == e.previousCheckpointID:
 		e.decideFromStopRequest(fmt.Sprintf("no checkpoint could be saved before the stop, so the newest is %d", e.previousCheckpointID))
 	default:
-		e.hasStopCut = true
+		e.hasStopCut = !c.job.Spec.IsBatch()
 		e.decideFromStopRequest("")
 	}
 }

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -71,7 +72,7 @@ func (c *Core) adviseResumption(j *job, result *gangpb.JobResult) string {
 	case result.GetCause().GetKind() == gangpb.CauseMemoryLimit:
 		return fmt.Sprintf("`gang resume %s --memory-per-rank SIZE` continues it", j.GetId())
 	case j.resumesBeforeFailure(result.GetCause()):
-		return fmt.Sprintf("`gang resume %s` continues it from checkpoint %d, before a task failed, unless --newest is given", j.GetId(), j.GetPreOomCheckpoint().GetId())
+		return cmp.Or(j.explainAmbiguousResumption(result.GetCause()), fmt.Sprintf("`gang resume %s` continues it from checkpoint %d, before a task failed, unless --newest is given", j.GetId(), j.GetPreOomCheckpoint().GetId()))
 	case result.GetCause().GetKind() == gangpb.CauseStalled && j.explainPreStallRefusal() == "":
 		return fmt.Sprintf("`gang resume %s --before-stall` continues it from checkpoint %d", j.GetId(), j.GetPreStallCheckpoint().GetId())
 	case isLimited && remaining == 0:
@@ -95,11 +96,11 @@ func (j *job) isRepeatingStop() bool {
 	return j.GetState() == stateRecovering && j.GetStopRequest().GetIsRepeated()
 }
 
-// canRepeatStop reports whether the job's checkpoint is the cut before its stop, and it has restarts left.
+// canRepeatStop reports whether the job's checkpoint is the cut before its stop, and it has restarts left. A batch job gets SIGTERM at most once.
 func (j *job) canRepeatStop() bool {
 	request := j.GetStopRequest()
 	hasStopCut := request.GetIsRepeated() || j.record.GetStopCutIncarnation() == j.GetIncarnation()
-	return request != nil && !request.GetIsForced() && hasStopCut && !j.GetCheckpoint().IsOutput() && j.record.GetFailureCount() < MaxFailureCount
+	return request != nil && !request.GetIsForced() && hasStopCut && !j.isBatch() && !j.GetCheckpoint().IsOutput() && j.record.GetFailureCount() < MaxFailureCount
 }
 
 // stopJob ends the job with result: through its coordinator, which can save the output, if it has one.

@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"fmt"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -37,9 +39,20 @@ func (j *job) resumesBeforeFailure(cause *gangpb.Cause) bool {
 	return (cause.GetKind() == gangpb.CauseMemoryLimit || cause.GetKind() == gangpb.CauseRankFailed && followsTaskFailure) && isRestorable(kept) && !j.hasCalledSince(kept)
 }
 
-// checkResumptionBeforeFailure accepts a request without is_before_failure.
+// explainAmbiguousResumption returns why the user must select the checkpoint of a job that has ended with cause, or "".
+// The earlier checkpoint undoes published files, and the newest may repeat the job's failure.
+func (j *job) explainAmbiguousResumption(cause *gangpb.Cause) string {
+	if !j.resumesBeforeFailure(cause) || j.record.GetPublishedFileCheckpointId() <= j.GetPreOomCheckpoint().GetId() {
+		return ""
+	}
+	return fmt.Sprintf("`gang resume %s --before-failure` undoes files published since a process failed; --newest continues after it", j.GetId())
+}
+
+// checkResumptionBeforeFailure accepts a request without is_before_failure, unless its default checkpoint would undo published files.
 func checkResumptionBeforeFailure(j *job, request *gangpb.UpdateJobRequest) error {
-	switch {
+	switch ambiguity := j.explainAmbiguousResumption(j.GetCause()); {
+	case request.IsBeforeFailure == nil && request.GetResume() && !request.GetIsBeforeStall() && j.GetState().IsFinal() && ambiguity != "":
+		return status.Errorf(codes.FailedPrecondition, "cannot resume job %s without a choice of its checkpoint: %s", j.GetId(), ambiguity)
 	case request.IsBeforeFailure == nil:
 		return nil
 	case !request.GetResume() || request.GetIsBeforeStall():

@@ -2,12 +2,14 @@ package leader_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/leader"
 )
 
 func (h *harness) commitAfterOOMKill(job *gangpb.Job) *gangpb.Job {
@@ -89,6 +91,44 @@ func TestFailedScriptResumesFromBeforeTheFailureOfItsTask(t *testing.T) {
 			h.advance(time.Second)
 			h.check(h.update(job, &gangpb.UpdateJobRequest{Resume: true, IsBeforeFailure: testCase.isBeforeFailure}))
 			h.expectSameImages(h.expectJob(job, "starting", 2, "").GetCheckpoint(), checkpoints[testCase.expectedIndex])
+		})
+	}
+}
+
+func TestDefaultResumeDoesNotUndoFilesPublishedAfterATaskFailure(t *testing.T) {
+	scriptFailure := &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: 1, Cause: &gangpb.Cause{Kind: gangpb.CauseRankFailed}}
+	for name, testCase := range map[string]struct {
+		// laterFileCount is that of the publication after the failure, which includes one log.
+		laterFileCount  uint64
+		isBeforeFailure *bool
+		// expectedIndex is -1 for a refusal.
+		expectedIndex int
+	}{
+		"OnlyLog":       {1, nil, 0},
+		"File":          {2, nil, -1},
+		"BeforeFailure": {2, new(true), 0},
+		"Newest":        {2, new(false), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 3)
+			job := h.run(newPublishingSpec())
+			call, _ := h.expectDelivery(1, 0)
+			h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{FileCount: 1, PublishedSequence: 1}})
+			checkpoints := []*gangpb.Checkpoint{job.GetCheckpoint(), h.commitAt(job, time.Minute, 1, nil).GetCheckpoint()}
+			call, _ = h.expectDelivery(2, 1)
+			h.answer(call, leader.CallResult{Delivery: &gangpb.DeliverOutputResponse{FileCount: testCase.laterFileCount, LogCount: 1, PublishedSequence: 2}})
+			job = h.commitAt(h.getJob(job.GetId()), 2*time.Minute, 1, scriptFailure)
+			h.failOver()
+			h.advance(time.Second)
+			err := h.update(job, &gangpb.UpdateJobRequest{Resume: true, IsBeforeFailure: testCase.isBeforeFailure})
+			if testCase.expectedIndex >= 0 {
+				h.check(err)
+				h.expectSameImages(h.expectJob(job, "starting", 2, "").GetCheckpoint(), checkpoints[testCase.expectedIndex])
+			} else if err == nil || !strings.Contains(err.Error(), "--before-failure") {
+				t.Errorf("the error is %v, expected a refusal that names --before-failure", err)
+			} else {
+				h.expectJob(job, "failed", 1, "--newest continues after it")
+			}
 		})
 	}
 }

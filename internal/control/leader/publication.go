@@ -97,7 +97,7 @@ func (d *deliverer) confirmClientPublication(j *job, checkpointID uint64, writte
 		checkpoint.TimeAccount = j.GetCheckpoint().GetTimeAccount() // That of a later checkpoint only lengthens a wait.
 		d.recordPublication(j, "", checkpoint, &gangpb.DeliverOutputResponse{
 			FileCount: written.GetFileCount(), SizeBytes: written.GetSizeBytes(), Warnings: written.GetWarnings(), IsPartial: len(written.GetWarnings()) > 0,
-			PublishedSequence: written.GetPublishedSequence(), BlockingPath: written.GetBlockingPath(), UnwrittenPaths: written.GetUnwrittenPaths(),
+			PublishedSequence: written.GetPublishedSequence(), BlockingPath: written.GetBlockingPath(), UnwrittenPaths: written.GetUnwrittenPaths(), LogCount: written.GetLogCount(),
 		})
 	}
 }
@@ -114,6 +114,9 @@ func (d *deliverer) recordPublication(j *job, hostName string, checkpoint *gangp
 		CheckpointId: checkpoint.GetId(), Sequence: written.GetPublishedSequence(), IsPartial: previous.GetIsPartial() || written.GetIsPartial(),
 		Warnings:       mergeWarnings(previous.GetWarnings(), written.GetWarnings()),
 		UnwrittenPaths: dirformat.CoverPaths(slices.Concat(previous.GetUnwrittenPaths(), written.GetUnwrittenPaths())), UnwrittenSequence: previous.GetUnwrittenSequence(),
+	}
+	if written.GetFileCount() > written.GetLogCount() {
+		j.record.PublishedFileCheckpointId = checkpoint.GetId()
 	}
 	if len(written.GetUnwrittenPaths()) > 0 {
 		j.Publication.UnwrittenSequence = written.GetPublishedSequence()

@@ -47,6 +47,7 @@ func runOutputWriter([]string) error {
 	}
 	response := &gangpb.DeliverOutputResponse{
 		FileCount: uint64(summary.WrittenFileCount), SizeBytes: summary.WrittenBytes, IsPartial: summary.IsPartial, UnwrittenPaths: summary.UnwrittenPaths, HasKeptRecord: summary.HasKeptRecord,
+		LogCount: uint64(summary.WrittenLogCount),
 	}
 	for _, warning := range summary.Warnings {
 		response.Warnings = append(response.Warnings, strings.ToValidUTF8(warning, "?"))

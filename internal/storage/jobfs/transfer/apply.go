@@ -34,6 +34,8 @@ type Summary struct {
 	WrittenFileCount int
 	WrittenBytes     uint64
 	RemovedCount     int
+	// WrittenLogCount is the number of Slurm logs in WrittenFileCount.
+	WrittenLogCount int
 	// Warnings name the paths at which the result differs from the job's directory, and say why.
 	Warnings []string
 	// IsPartial means that some change of the job is missing from its path. A backup alone does not set it.

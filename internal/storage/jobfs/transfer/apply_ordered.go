@@ -56,6 +56,9 @@ func (a *applier) installStagedEntries() error {
 }
 
 func (a *applier) installStagedEntry(staged stagedEntry) error {
+	if previousCount := a.summary.WrittenFileCount; staged.entry.IsLog {
+		defer func() { a.summary.WrittenLogCount += a.summary.WrittenFileCount - previousCount }()
+	}
 	switch {
 	case dirformat.IsDirectory(staged.entry.Mode):
 		return a.installDirectory(staged)
