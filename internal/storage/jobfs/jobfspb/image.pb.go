@@ -1383,10 +1383,12 @@ type Tree struct {
 	ClaimSequence        uint64                `protobuf:"fixed64,152,opt,name=claim_sequence,json=claimSequence,proto3" json:"claim_sequence,omitempty"`
 	ContestedDirectories []*ContestedDirectory `protobuf:"bytes,153,rep,name=contested_directories,json=contestedDirectories,proto3" json:"contested_directories,omitempty"`
 	// The path, modification time and mode of the newest published files that have taken someone else's permissions.
-	AdoptedModes  []*Entry    `protobuf:"bytes,154,rep,name=adopted_modes,json=adoptedModes,proto3" json:"adopted_modes,omitempty"`
-	UsedPipes     []*UsedPipe `protobuf:"bytes,490,rep,name=used_pipes,json=usedPipes,proto3" json:"used_pipes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AdoptedModes []*Entry    `protobuf:"bytes,154,rep,name=adopted_modes,json=adoptedModes,proto3" json:"adopted_modes,omitempty"`
+	UsedPipes    []*UsedPipe `protobuf:"bytes,490,rep,name=used_pipes,json=usedPipes,proto3" json:"used_pipes,omitempty"`
+	// The open files through which the job has requested locks that other jobs may take, sorted.
+	LockVersionInodes []uint64 `protobuf:"varint,1401,rep,packed,name=lock_version_inodes,json=lockVersionInodes,proto3" json:"lock_version_inodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
@@ -1541,6 +1543,13 @@ func (x *Tree) GetAdoptedModes() []*Entry {
 func (x *Tree) GetUsedPipes() []*UsedPipe {
 	if x != nil {
 		return x.UsedPipes
+	}
+	return nil
+}
+
+func (x *Tree) GetLockVersionInodes() []uint64 {
+	if x != nil {
+		return x.LockVersionInodes
 	}
 	return nil
 }
@@ -2819,7 +2828,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\x94\a\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xc5\a\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
@@ -2841,7 +2850,9 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x15contested_directories\x18\x99\x01 \x03(\v2\x1e.gang.jobfs.ContestedDirectoryR\x14contestedDirectories\x127\n" +
 	"\radopted_modes\x18\x9a\x01 \x03(\v2\x11.gang.jobfs.EntryR\fadoptedModes\x124\n" +
 	"\n" +
-	"used_pipes\x18\xea\x03 \x03(\v2\x14.gang.jobfs.UsedPipeR\tusedPipes\"k\n" +
+	"used_pipes\x18\xea\x03 \x03(\v2\x14.gang.jobfs.UsedPipeR\tusedPipes\x12/\n" +
+	"\x13lock_version_inodes\x18\xf9\n" +
+	" \x03(\x04R\x11lockVersionInodes\"k\n" +
 	"\bUsedPipe\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12*\n" +
 	"\x05opens\x18\x02 \x03(\v2\x14.gang.jobfs.PipeOpenR\x05opens\x12\x1d\n" +
