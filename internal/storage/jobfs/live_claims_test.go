@@ -589,3 +589,59 @@ func TestNoLockIsGrantedWhileTheFirstMovesTheDescriptors(t *testing.T) {
 		Check(unix.Close(descriptor))
 	}
 }
+
+func TestTruncationOfAnEmptyFileEndsWithItsLock(t *testing.T) {
+	for name, truncate := range map[string]func(mount TestMount, descriptor int){
+		"ftruncate": func(_ TestMount, descriptor int) { Check(unix.Ftruncate(descriptor, 0)) },
+		"O_TRUNC":   func(mount TestMount, _ int) { Check(unix.Close(mount.open("queue", unix.O_WRONLY|unix.O_TRUNC))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := startSharedModel(t, 0, "printf first >queue")
+			consumer, producer := m.jobs[0], m.jobs[1]
+			descriptor := consumer.mount.open("queue", unix.O_RDWR)
+			defer unix.Close(descriptor)
+			takeItems := func() string {
+				Check(unix.Flock(descriptor, unix.LOCK_EX))
+				items := Must(readDescriptor(descriptor))
+				truncate(consumer.mount, descriptor)
+				Check(unix.Flock(descriptor, unix.LOCK_UN))
+				consumer.waitForLockClaims(t)
+				m.publish(consumer, false)
+				return string(items)
+			}
+			ExpectEqual(t, "the first two polls", takeItems()+takeItems(), "first")
+			producer.mount.RunScript(t, "flock queue sh -c 'printf second >>queue'")
+			producer.waitForLockClaims(t)
+			m.publish(producer, false)
+			ExpectEqual(t, "the third poll and the warnings", takeItems()+strings.Join(m.warnings, "; "), "second")
+		})
+	}
+}
+
+func TestOpenRejoinsAFileThatWasLockedBeforeARestart(t *testing.T) {
+	m := startSharedModel(t, 0, "printf old >count")
+	j := m.jobs[0]
+	descriptor := j.mount.open("count", unix.O_RDWR)
+	Check(unix.Flock(descriptor, unix.LOCK_EX))
+	Check(unix.Flock(descriptor, unix.LOCK_UN))
+	j.waitForLockClaims(t)
+	j.mount, descriptor = j.reopenAfterRestart(j.mount, descriptor, unix.O_RDWR, func() {
+		RunOnHost(m.base, "printf new >next; mv next count")
+		j.restart()
+	})
+	defer unix.Close(descriptor)
+	second := j.mount.open("count", unix.O_RDWR)
+	defer unix.Close(second)
+	ExpectEqual(t, "the second descriptor's inode", getInodeNumber(second), getInodeNumber(descriptor))
+}
+
+func TestRenameOfATouchedFileFailsOnceAnotherJobsRenameIsPublished(t *testing.T) {
+	m := startSharedModel(t, 0, "mkdir taken; touch -d @1000 item")
+	winner, loser := m.jobs[0], m.jobs[1]
+	loser.mount.RunScript(t, "touch -c item")
+	winner.mount.RunScript(t, "mv item taken/north")
+	m.publish(winner, true)
+	loser.mount.RunScript(t, "! mv item taken/south 2>/dev/null; test ! -e item")
+	m.publish(loser, true)
+	ExpectEqual(t, "the warnings and the files", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "echo * */*"), "taken taken/north")
+}

@@ -175,6 +175,7 @@ func (s *Server) continueFrom(ctx context.Context, image sparse.Reader, saved *j
 	if s.config.Arbiter != nil && s.tree.HasLiveBase && !s.config.PublishedPaths.IsEmpty() {
 		s.restoreNameClaims(ctx)
 		s.restoreLockClaims()
+		s.restoreLockVersions(saved.LockVersionInodes)
 	}
 	return nil
 }

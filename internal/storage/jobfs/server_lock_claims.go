@@ -342,6 +342,20 @@ func (s *Server) recordUnlock(node *Inode) {
 	claim.endIfUnused()
 }
 
+// isGuardedTruncation reports whether c has emptied node under a lock. The unlock must complete that even if the file was empty, or
+// the next lock would apply it to another job's version. An open counts only under the file's own lock, because it may precede a wait for that.
+func (s *Server) isGuardedTruncation(c *call, node *Inode) bool {
+	if node.size > 0 {
+		return false
+	}
+	for _, claim := range s.claims.locks {
+		if claim.isUsed() && (c.request.GetSetAttributes() != nil || node.hasClaimedLock()) {
+			return true
+		}
+	}
+	return false
+}
+
 // recordGuardedChange follows a change in directory.
 func (s *Server) recordGuardedChange(directory *Inode) {
 	for _, claim := range s.claims.locks {

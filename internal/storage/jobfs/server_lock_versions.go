@@ -2,6 +2,7 @@ package jobfs
 
 import (
 	"maps"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -25,19 +26,47 @@ func (s *Server) recordLockVersion(node *Inode) {
 	if truePath == "" {
 		return
 	}
-	if claims.lockVersions == nil {
-		claims.lockVersions = map[string]lockVersions{}
-	}
 	if len(claims.lockVersions) >= max(minSweptLockPathCount, 2*claims.sweptLockPathCount) {
 		maps.DeleteFunc(claims.lockVersions, func(_ string, versions lockVersions) bool { return versions.removeClosedFiles() == 0 })
 		claims.sweptLockPathCount = len(claims.lockVersions)
 	}
-	if claims.lockVersions[truePath] == nil {
-		claims.lockVersions[truePath] = lockVersions{}
+	claims.lockVersions[truePath].removeClosedFiles()
+	claims.addLockVersion(truePath, node)
+}
+
+func (c *claimState) addLockVersion(truePath string, node *Inode) {
+	if c.lockVersions == nil {
+		c.lockVersions = map[string]lockVersions{}
 	}
-	versions := claims.lockVersions[truePath]
-	versions.removeClosedFiles()
-	versions[node], node.sharing.lockVersions = struct{}{}, versions
+	if c.lockVersions[truePath] == nil {
+		c.lockVersions[truePath] = lockVersions{}
+	}
+	versions := c.lockVersions[truePath]
+	versions[node], node.getSharing().lockVersions = struct{}{}, versions
+}
+
+// encodeLockVersions returns jobfspb.Tree.LockVersionInodes.
+func (s *Server) encodeLockVersions() (numbers []uint64) {
+	for _, versions := range s.claims.lockVersions {
+		for node := range versions {
+			if node.isOpen() {
+				numbers = append(numbers, node.number)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// restoreLockVersions follows the loading of the tree. Unlike recordLockVersion, it keeps the files that no rank has reopened yet.
+func (s *Server) restoreLockVersions(numbers []uint64) {
+	for _, number := range numbers {
+		if node := s.tree.Inodes[number]; node != nil {
+			if truePath := s.findClaimedPath(s.tree.findLockedName(node)); truePath != "" {
+				s.claims.addLockVersion(truePath, node)
+			}
+		}
+	}
 }
 
 // removeClosedFiles returns the number of the others.

@@ -145,6 +145,10 @@ func (s *Server) claimRename(c *call, source *Link) error {
 	node := source.Child
 	isTouched := source.isInputOfBase() && dirformat.IsRegular(node.Mode) && node.Version == 0 && len(node.Links) == 1
 	isDenied, err := s.claimName(c, source.Parent, &lostName{kind: claimRename, truePath: truePath}, source.isBase || isTouched)
+	// The winner's claim may have ended since the touch. The base need not have an input that a resume has restored or the job has inherited.
+	if err == nil && !isDenied && isTouched && source.baseSequence > 0 && source.sequence == 0 {
+		isDenied, err = s.isMissingFromBase(c, source)
+	}
 	if !isDenied {
 		return err
 	}
@@ -155,6 +159,12 @@ func (s *Server) claimRename(c *call, source *Link) error {
 		s.supersedeEntry(source)
 	}
 	return wire.GuestError(unix.ENOENT)
+}
+
+// isMissingFromBase is false if the examination fails, or the base lacks the directory of entry too.
+func (s *Server) isMissingFromBase(c *call, entry *Link) (bool, error) {
+	result, err := s.examineBase(c, baseQuery{node: entry.Parent, name: entry.Name})
+	return err == nil && entry.Parent.canRepresent(result.status) && result.entries[entry.Name] == nil, ignoreGuestError(err)
 }
 
 func describePlaceholder(parent *Inode, mode uint32) *livebase.Status {

@@ -203,7 +203,7 @@ func (s *Server) recordContentChange(c *call, node *Inode, start, previousSize u
 	}
 	s.recordGuardedWrite(node)
 	state := &node.closeState
-	if state.changeSequence = s.tree.takeSequence(); start < previousSize {
+	if state.changeSequence = s.tree.takeSequence(); start < previousSize || s.isGuardedTruncation(c, node) {
 		state.rewriteSequence = state.changeSequence
 	}
 	// A creation or truncation precedes the open that it is part of. A handle may be from an incarnation that tracked no closes.

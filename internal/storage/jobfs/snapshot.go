@@ -48,7 +48,7 @@ func (s *Server) Snapshot() (*Snapshot, error) {
 	s.tree.pruneContestedDirectories()
 	s.recordSavedLocks()
 	snapshot, storage := &Snapshot{server: s, tree: s.tree.Encode(), unusedObjects: map[fsvolume.ObjectKey]*session{}}, s.storage
-	snapshot.tree.Locks, snapshot.tree.UsedPipes = s.encodeLocks(), s.encodePipeUses()
+	snapshot.tree.Locks, snapshot.tree.LockVersionInodes, snapshot.tree.UsedPipes = s.encodeLocks(), s.encodeLockVersions(), s.encodePipeUses()
 	snapshot.waitForFiles = storage.queueTask(func() error {
 		for _, file := range storage.changedFiles {
 			snapshot.changedFiles = append(snapshot.changedFiles, *file)
