@@ -645,3 +645,22 @@ func TestRenameOfATouchedFileFailsOnceAnotherJobsRenameIsPublished(t *testing.T)
 	m.publish(loser, true)
 	ExpectEqual(t, "the warnings and the files", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "echo * */*"), "taken taken/north")
 }
+
+func TestLockMovesAWritableDescriptorBetweenEmptyVersions(t *testing.T) {
+	for name, flags := range map[string]int{"update": unix.O_RDWR, "truncation": unix.O_WRONLY | unix.O_TRUNC} {
+		t.Run(name, func(t *testing.T) {
+			m := startSharedModel(t, 0, "touch -d @1000 queue")
+			producer, consumer := m.jobs[0], m.jobs[1]
+			descriptor := producer.mount.open("queue", flags)
+			consumer.mount.RunScript(t, "flock queue sh -c ': >queue'")
+			consumer.waitForLockClaims(t)
+			m.publish(consumer, true)
+			Check(unix.Flock(descriptor, unix.LOCK_EX))
+			Must(unix.Write(descriptor, []byte("item")))
+			Check(unix.Close(descriptor))
+			producer.waitForLockClaims(t)
+			m.publish(producer, true)
+			ExpectEqual(t, "the warnings and the files", strings.Join(m.warnings, "; ")+runInDirectory(t, m.base, "ls; cat queue"), "queue item")
+		})
+	}
+}

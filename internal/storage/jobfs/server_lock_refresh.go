@@ -41,7 +41,7 @@ func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
 		return nil, ignoreGuestError(err)
 	}
 	switch status := result.entries[name]; {
-	case status == nil || status.Mode&(unix.S_IFMT|dirformat.ModeUnreadable) != unix.S_IFREG || status.Size+node.size == 0:
+	case status == nil || status.Mode&(unix.S_IFMT|dirformat.ModeUnreadable) != unix.S_IFREG || status.Size+node.size == 0 && !node.closeState.isOpen:
 	case directory.isWhitedOut(name, status) || isOwn && isStoredWithinTimes(node.live.GetSavedTimes(), status.ModificationTime) && node.isOnlyOpened():
 	case isOwn && entry.isSupersededBy(status), !isOwn && (node.Base == nil || !node.canRepresent(status)):
 		return status, nil
