@@ -8,4 +8,4 @@ Fix: Other racks are tried first. A copy that is merely slow never moves into it
 
 Test: `TestRedirectedCopyStaysOutOfItsWritersRack`.
 
-Cost: A save waits for a slow host if no other rack has a faster one. A cut's first plan still prefers room and speed to another rack.
+Cost: A save waits for a slow host if no other rack has a faster one. For a cut's first plan, see [first-plan-uses-writers-rack](bug-first-plan-uses-writers-rack.md).

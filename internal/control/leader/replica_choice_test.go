@@ -49,3 +49,23 @@ func TestReplacementIsNeverTheWriter(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanPrefersASlowHostToTheWritersRack(t *testing.T) {
+	h := newRackHarness(t)
+	job := h.run(newSpec(1))
+	otherRack := h.names[:2]
+	if slices.Contains(otherRack, job.FindRankHost(0)) {
+		otherRack = h.names[2:]
+	}
+	plan, err := h.core.PlanCheckpoint(job.GetCoordinator(), &gangpb.PlanCheckpointRequest{Job: getFence(job), SlowHosts: otherRack})
+	h.check(err)
+	for _, replica := range []string{plan.GetRankReplicas()[0], plan.GetDirectoryReplica()} {
+		if !slices.Contains(otherRack, replica) {
+			t.Errorf("a second copy goes to %s, expected one of %v in the other rack", replica, otherRack)
+		}
+	}
+	plan, err = h.core.PlanCheckpoint(job.GetCoordinator(), &gangpb.PlanCheckpointRequest{Job: getFence(job), AvoidHosts: otherRack})
+	if h.check(err); slices.Contains(otherRack, plan.GetRankReplicas()[0]) {
+		t.Errorf("the second copy goes to %s, expected none of the avoided hosts %v", plan.GetRankReplicas()[0], otherRack)
+	}
+}

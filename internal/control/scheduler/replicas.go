@@ -53,6 +53,8 @@ type replicaGroup struct {
 	preferred, host *Host
 	// ignoresLaterCuts is set if the group is charged only for its next cut.
 	ignoresLaterCuts bool
+	// requiresOtherRack excludes the hosts in SourceRack, and those without FitsLaterCuts.
+	requiresOtherRack bool
 }
 
 func (c *Cluster) newReplicaGroup(request ReplicaRequest) *replicaGroup {
@@ -125,7 +127,7 @@ func (g *replicaGroup) computeHostCost(host *Host) (cost int64, isEligible bool)
 	if host.Rack == g.SourceRack {
 		cost += sameRackCost
 	}
-	return cost, fit >= g.MinFit
+	return cost, fit >= g.MinFit && (!g.requiresOtherRack || host.Rack != g.SourceRack && fit == FitsLaterCuts)
 }
 
 // charge adds the group's copies to its host if sign is +1, and subtracts them if sign is -1.
@@ -151,8 +153,8 @@ func (g *replicaGroup) mayMoveTo(host *Host) bool {
 	return g.RequiredHost == "" && !slices.Contains(g.ExcludedHosts, host.Name) && !slices.Contains(g.AvoidHosts, host.Name)
 }
 
-// SelectReplica returns the host for the copy and charges it, or returns nil. A disk with room matters most, then a host
-// that is not slow, and then another rack. Among equals it keeps a preferred host, so that transfers stay incremental. Otherwise
+// SelectReplica returns the host for the copy and charges it, or returns nil. A disk with room matters most, then another
+// rack, and then a host that is not slow. Among equals it keeps a preferred host, so that transfers stay incremental. Otherwise
 // it spreads copies over hosts, first over those with free CPUs, where a lost rank can restart from the local copy.
 func (c *Cluster) SelectReplica(request ReplicaRequest) *Host {
 	group := c.newReplicaGroup(request)
@@ -174,8 +176,23 @@ func (c *Cluster) selectGroupReplica(group *replicaGroup) {
 	}
 	if maxCost > 0 {
 		group.host = cmp.Or(c.findLeastLoadedReplica(group, maxCost), group.host)
+		if group.host != nil && group.host.Rack == group.SourceRack {
+			group.host = cmp.Or(c.findReplicaInOtherRack(*group), group.host)
+		}
 	}
 	group.charge(+1)
+}
+
+// findReplicaInOtherRack returns a host with FitsLaterCuts outside group.SourceRack, or nil. The host may be slow, which costs
+// only time, whereas the failure of a rack with both copies loses the checkpoint.
+func (c *Cluster) findReplicaInOtherRack(group replicaGroup) *Host {
+	group.requiresOtherRack = true
+	if group.preferred != nil {
+		if _, isEligible := group.computeHostCost(group.preferred); isEligible {
+			return group.preferred
+		}
+	}
+	return c.findLeastLoadedReplica(&group, avoidedCost)
 }
 
 // findLeastLoadedReplica returns a host whose cost without its load is below maxCost, or nil. It runs for each group
