@@ -97,11 +97,32 @@ func (r *Request) computeRankBytes(rank int, host *Host) int64 {
 	case len(r.Disk.Images) == 0:
 		return 0
 	case !r.isHolder(rank, host.Name):
-		return r.getImageSize(rank).GetPeakBytes()
-	case r.isLastResort && r.Disk.KeepsPreviousHosts && rank < len(r.PreviousHosts) && r.PreviousHosts[rank] == host.Name:
+		return r.getImageSizeOnHost(rank, host.Name).GetPeakBytes()
+	case r.isLastResort && r.Disk.KeepsPreviousHosts && r.isPreviousHost(rank, host.Name):
 		return 0
 	}
-	return r.getImageSize(rank).ChangeBytes
+	return r.getImageSizeOnHost(rank, host.Name).ChangeBytes
+}
+
+func (r *Request) isPreviousHost(rank int, host string) bool {
+	return rank < len(r.PreviousHosts) && r.PreviousHosts[rank] == host
+}
+
+// listRewriteAssumptions returns the values of assumesRewrite to try, in order. A cut soon after another measures few changes,
+// and a rank whose changes do not fit on its own disk restarts the job, because the copies there stay until the next commit.
+func (r *Request) listRewriteAssumptions() []bool {
+	if len(r.Disk.Images) == 0 || len(r.PreviousHosts) == 0 || r.isLastResort {
+		return []bool{false}
+	}
+	return []bool{true, false}
+}
+
+func (r *Request) getImageSizeOnHost(rank int, host string) ImageSize {
+	size := r.getImageSize(rank)
+	if r.assumesRewrite && !r.isPreviousHost(rank, host) {
+		size.ChangeBytes = max(size.ChangeBytes, size.Bytes)
+	}
+	return size
 }
 
 func (r *Request) getImageSize(rank int) ImageSize {
@@ -179,7 +200,7 @@ func (s *diskSlots) accept(cluster *Cluster, placement []string) bool {
 				fittingCounts[name]++
 			}
 			if !isHeld || !hasRoom {
-				maxDownloadBytes = max(maxDownloadBytes, s.request.getImageSize(rank).GetPeakBytes())
+				maxDownloadBytes = max(maxDownloadBytes, s.request.getImageSizeOnHost(rank, name).GetPeakBytes())
 			}
 			fits = fits && hasRoom
 		}

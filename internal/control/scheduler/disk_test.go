@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -68,5 +69,32 @@ func TestJobThatLacksDiskSpaceBlocksNoSmallerOne(t *testing.T) {
 	}
 	if admissions := cluster.Admit([]*QueuedJob{newJob("large", 101), newJob("small", 100)}, nil); admissions[0].Hosts != nil || admissions[1].Hosts == nil {
 		t.Errorf("the admissions are %+v, expected only the second job to start", admissions)
+	}
+}
+
+func TestRestartPrefersADiskWithRoomForARewrittenImage(t *testing.T) {
+	const imageBytes, changeBytes = 100, 25
+	for _, test := range []struct {
+		name         string
+		roomBytes    [2]int64
+		holders      []string
+		expectedHost int
+	}{
+		{name: "only the second has that room", roomBytes: [2]int64{127, 200}, expectedHost: 2},
+		{name: "neither has it", roomBytes: [2]int64{127, 199}, expectedHost: 1},
+		{name: "a holder has it", roomBytes: [2]int64{100, 300}, holders: []string{formatHostName(1)}, expectedHost: 1},
+		{name: "a holder lacks it", roomBytes: [2]int64{99, 300}, holders: []string{formatHostName(1)}, expectedHost: 2},
+	} {
+		cluster, survivor := newUniformCluster(3, 1), formatHostName(0)
+		for index, roomBytes := range []int64{changeBytes, test.roomBytes[0], test.roomBytes[1]} {
+			cluster.FindHost(formatHostName(index)).Disk = Disk{IsKnown: true, RoomBytes: roomBytes}
+		}
+		placement, err := cluster.Place(Request{
+			RankCount: 2, Demand: unitDemand, PreviousHosts: []string{survivor, "failed"}, Holders: [][]string{{survivor}, test.holders},
+			Disk: DiskNeed{Images: []ImageSize{{imageBytes, changeBytes}, {imageBytes, changeBytes}}},
+		})
+		if expected := []string{survivor, formatHostName(test.expectedHost)}; !slices.Equal(placement, expected) {
+			t.Errorf("%s: Place returned %v, %v, expected %v", test.name, placement, err, expected)
+		}
 	}
 }

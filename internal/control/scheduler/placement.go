@@ -34,6 +34,8 @@ type Request struct {
 	earlier []*Request
 	// isLastResort applies Disk.GuessedShare and Disk.KeepsPreviousHosts.
 	isLastResort bool
+	// assumesRewrite takes the changes of a rank that leaves its previous host to be its whole image.
+	assumesRewrite bool
 }
 
 const minLeavingNoise = 0.25
@@ -121,19 +123,21 @@ func (c *Cluster) tryPlacement(request Request) ([]string, error) {
 	var best *class
 	var disks *diskSlots
 	for _, excluded := range listExclusions(request.AvoidHosts) {
-		disks = newDiskSlots(&request)
-		for best = c.selectClass(request, disks, excluded); best.countUsableSlots() >= request.RankCount; best = c.selectClass(request, disks, excluded) {
-			best.omitCandidates(request, func(host candidate) bool { return host.IsDiskLow })
-			// A restart is fastest on the previous hosts, however soon they drain.
-			best.omitCandidates(request, func(host candidate) bool {
-				return request.Outlasts(host.DrainDelay) && !slices.Contains(request.PreviousHosts, host.Name)
-			})
-			placement := assignRanks(request, best.omitSpareHosts(request))
-			if !c.hasRoomForCopies(&request, placement) {
-				return nil, errNoRoomForCopies
-			}
-			if disks.accept(c, placement) {
-				return placement, nil
+		for _, request.assumesRewrite = range request.listRewriteAssumptions() {
+			disks = newDiskSlots(&request)
+			for best = c.selectClass(request, disks, excluded); best.countUsableSlots() >= request.RankCount; best = c.selectClass(request, disks, excluded) {
+				best.omitCandidates(request, func(host candidate) bool { return host.IsDiskLow })
+				// A restart is fastest on the previous hosts, however soon they drain.
+				best.omitCandidates(request, func(host candidate) bool {
+					return request.Outlasts(host.DrainDelay) && !slices.Contains(request.PreviousHosts, host.Name)
+				})
+				placement := assignRanks(request, best.omitSpareHosts(request))
+				if !c.hasRoomForCopies(&request, placement) {
+					return nil, errNoRoomForCopies
+				}
+				if disks.accept(c, placement) {
+					return placement, nil
+				}
 			}
 		}
 	}
