@@ -197,8 +197,13 @@ func (c *Core) continueJob(j *job, request *gangpb.CommitCheckpointRequest) {
 		c.saveJob(j, events...)
 	case continuation == gangpb.Continuation_CONTINUATION_END:
 		c.endJob(j, request.GetResult(), events...)
-	case j.GetStopRequest() != nil:
+	case j.GetStopRequest() != nil && (j.GetStopRequest().GetIsForced() || j.isBatch()):
 		c.endJob(j, j.GetStopRequest(), events...)
+	case j.GetStopRequest() != nil:
+		// The request came too late for the coordinator, so the ranks restart from this cut to get SIGTERM.
+		j.StopRequest = proto.CloneOf(j.GetStopRequest())
+		j.StopRequest.IsRepeated, j.stopRequestedAt = true, c.uptime
+		c.restartJob(j, &gangpb.Cause{Kind: gangpb.CauseRequested}, "the job restarts with no work lost to get SIGTERM", events...)
 	case continuation == gangpb.Continuation_CONTINUATION_SUSPEND:
 		c.suspendJob(j, events...)
 		if j.GetPreemptedBy() == "" && j.record.GetResumedIncarnation() == j.GetIncarnation() {
