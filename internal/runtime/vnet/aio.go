@@ -9,9 +9,12 @@ import (
 )
 
 const (
-	// aioContextSize counts against the system-wide fs.aio-max-nr, 65536 by default.
-	aioContextSize = 512
-	aioCommandPoll = 5 // IOCB_CMD_POLL
+	// aioContextSize counts against the system-wide fs.aio-max-nr, 65536 by default. It does not divide that, so that
+	// the agent's own contexts leave a remainder for those of minAIOContextSize.
+	aioContextSize = 500
+	// minAIOContextSize is all that such a context counts, but Linux rounds its ring up to a page of 127 events.
+	minAIOContextSize = 1
+	aioCommandPoll    = 5 // IOCB_CMD_POLL
 )
 
 // aioControlBlock is struct iocb.
@@ -43,10 +46,14 @@ type aioPoller struct {
 	contexts []uintptr
 }
 
-// grow adds capacity for aioContextSize or more requests.
-func (p *aioPoller) grow() error {
+// grow adds capacity for requestCount or more requests. If Linux refuses that, as beyond fs.aio-max-nr, it adds the smallest context.
+func (p *aioPoller) grow(requestCount uintptr) error {
 	var context uintptr
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, aioContextSize, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
+	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, requestCount, uintptr(unsafe.Pointer(&context)), 0)
+	if errno != 0 && requestCount > minAIOContextSize {
+		return p.grow(minAIOContextSize)
+	}
+	if errno != 0 {
 		return fmt.Errorf("create AIO context %d: %w", len(p.contexts)+1, errno)
 	}
 	p.contexts = append(p.contexts, context)

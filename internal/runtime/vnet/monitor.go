@@ -93,7 +93,7 @@ func (m *monitor) armLocked(descriptor int, w *watch) error {
 	if w.request, err = m.poller.submit(epoll, m.lastSerial); errors.Is(err, unix.EAGAIN) {
 		m.collectLocked()
 		if w.request, err = m.poller.submit(epoll, m.lastSerial); errors.Is(err, unix.EAGAIN) {
-			if err = m.poller.grow(); err == nil {
+			if err = m.poller.grow(aioContextSize); err == nil {
 				w.request, err = m.poller.submit(epoll, m.lastSerial)
 			}
 		}
