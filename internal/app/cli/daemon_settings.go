@@ -75,9 +75,12 @@ func (a *application) completeProcess(process *daemon.Process, settings *daemonS
 		return err
 	}
 	options := &slog.HandlerOptions{Level: &settings.logLevel}
-	var handler slog.Handler = slog.NewTextHandler(a.stderr, options)
+	output := daemon.NewLogWriter(a.stderr, func(droppedCount int) {
+		process.Logger.Warn("standard error stalled, and the log lacks records", "dropped_count", droppedCount)
+	})
+	var handler slog.Handler = slog.NewTextHandler(output, options)
 	if settings.logFormat == "json" {
-		handler = slog.NewJSONHandler(a.stderr, options)
+		handler = slog.NewJSONHandler(output, options)
 	}
 	process.Logger = slog.New(handler).With("node", process.Name)
 	slog.SetDefault(process.Logger)

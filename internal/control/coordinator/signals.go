@@ -154,7 +154,9 @@ func (c *Coordinator) reportMissedSignals() {
 
 // emitMissedSignal takes a format with one verb, for the signal's number.
 func (c *Coordinator) emitMissedSignal(signal *gangpb.JobSignal, format string) {
-	c.emit(&gangpb.Event{Type: gangpb.EventSignalMissed, Message: fmt.Sprintf(format, signal.Number), Numbers: map[string]float64{"signal": float64(signal.Number)}})
+	// The leader drops an event with the time and message of another, so the sequence tells equal signals apart.
+	message := fmt.Sprintf(format+" (sequence %d)", signal.Number, signal.Sequence)
+	c.emit(&gangpb.Event{Type: gangpb.EventSignalMissed, Message: message, Numbers: map[string]float64{"signal": float64(signal.Number)}})
 }
 
 // sendSignals sends the signals that are due to each host that lacks them. Hosts deliver a signal once to

@@ -139,6 +139,12 @@ func (j *job) predatesRestore(generation *gangpb.Generation) bool {
 	return generation.GetIncarnation() < j.record.GetRestoredIncarnation()
 }
 
+// mayBeNeededByUnknownJob reports whether a host may still return the record of a job that was lost in the same restore as j.
+func (c *Core) mayBeNeededByUnknownJob(j *job) bool {
+	restoreTime := j.record.GetRestoredIncarnation()
+	return restoreTime > 0 && c.now.Sub(time.Unix(int64(restoreTime), 0)) < RemovalRetention
+}
+
 // MayReportRecords reports whether FinishRestore must wait, because a host that is not down may still call ReportRecord.
 func (c *Core) MayReportRecords() bool {
 	return c.isRestorePending && slices.ContainsFunc(c.hosts, func(h *host) bool { return h.isUndecided() || h.isReportingRecords() })
@@ -178,14 +184,10 @@ func (c *Core) FinishRestore() {
 	}
 	c.isRestorePending = false
 	message := "the restore is finished; hosts delete what no job refers to"
-	if ids := c.listUnknownJobs(); len(ids) > 0 && slices.ContainsFunc(c.hosts, (*host).isDown) {
+	if ids := c.listUnknownJobs(); len(ids) > 0 {
 		// Without a removal on record, hosts keep the data for RemovalRetention, and a host that returns can add the job.
+		// The leader cannot tell that none is missing, because the backup lacks those that joined after it.
 		message = truncateText(fmt.Sprintf("%s, but for 7 days keep the jobs whose records may be on a host that is down: %s", message, strings.Join(ids, ", ")), maxReasonLength)
-	} else if len(ids) > 0 {
-		message = truncateText(fmt.Sprintf("%s, which includes the jobs %s", message, strings.Join(ids, ", ")), maxReasonLength)
-		for _, id := range ids {
-			c.recordRemoval(id, nil, nil)
-		}
 	}
 	c.record(&statepb.Change{IsRestorePending: new(false)}, &gangpb.Event{Type: gangpb.EventRestoreFinished, Message: message})
 	for _, h := range c.hosts {

@@ -339,3 +339,15 @@ func TestOrderOfCommitsAcrossRestoresIgnoresClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestFinishedRestoreKeepsAnUnknownJobAlthoughNoKnownHostIsDown(t *testing.T) {
+	h := newHarness(t, 3)
+	backup := h.takeBackup()
+	job := h.commit(h.run(newSpec(3)))
+	h.storeOnAllHosts(job)
+	copies := h.restoreManagers(backup)
+	h.core.FinishRestore()
+	h.advance(time.Minute)
+	h.reportRecords(copies, h.names...)
+	h.expectCheckpoint(job, "suspended")
+}

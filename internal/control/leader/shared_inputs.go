@@ -204,7 +204,7 @@ func (c *Core) expireSharedInputs() {
 	}
 	isReferenced := c.listReferencedInputs()
 	for _, j := range inputs {
-		if !isReferenced[j.getSharedInputKey()] || c.isSuperseded(j) {
+		if !isReferenced[j.getSharedInputKey()] && !c.mayBeNeededByUnknownJob(j) || c.isSuperseded(j) {
 			c.removeJob(j)
 		}
 	}

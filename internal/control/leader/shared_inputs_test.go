@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/control/leader"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
 func TestSharedInputIsStoredOnceForEachUserWhileAJobHasIt(t *testing.T) {
@@ -58,5 +61,22 @@ func TestSharedInputIsStoredOnceForEachUserWhileAJobHasIt(t *testing.T) {
 		h.advance(time.Minute)
 	}
 	_, err = h.core.GetJob(admin, input.GetId())
+	h.expectCode(err, codes.NotFound)
+}
+
+func TestFinishedRestoreKeepsTheSharedInputOfAnUnknownJob(t *testing.T) {
+	h, spec := newHarness(t, 4), newSpec(1)
+	spec.SharedInputs = [][]byte{bytes.Repeat([]byte{1}, 32)}
+	_, _ = h.trySubmit(spec) // Only an input that a job names can be uploaded.
+	input := h.submit(&gangpb.JobSpec{Kind: gangpb.JobKind_JOB_KIND_SHARED_INPUT, SharedInputs: spec.SharedInputs})
+	backup := h.takeBackup()
+	backup.Records.Jobs = slices.DeleteFunc(backup.Records.Jobs, func(record *statepb.JobRecord) bool { return record.GetJob().GetId() != input.GetId() })
+	h.restoreManagers(backup)
+	h.core.FinishRestore()
+	h.advance(time.Minute)
+	h.getJob(input.GetId())
+	h.shiftClock(leader.RemovalRetention)
+	h.advance(time.Minute)
+	_, err := h.core.GetJob(admin, input.GetId())
 	h.expectCode(err, codes.NotFound)
 }

@@ -115,6 +115,7 @@ func (c *Core) chargeUsage(j *job) {
 func (c *Core) saveUsage() {
 	for _, j := range c.jobs {
 		if isActive(j.Job) && c.now.Sub(j.usageTime) >= usageSaveInterval {
+			j.record.Version = c.getValueAfter(j.record.GetVersion()) // Its holders copy the record, for a restore.
 			c.saveJob(j)
 		}
 	}

@@ -73,3 +73,20 @@ func TestNewLeaderChargesALongBatchJobButNoLongDowntime(t *testing.T) {
 	}
 	h.expectUsage(nil, &gangpb.Usage{JobCount: 1, BatchCpuSeconds: 70*60 + 1 + 3*3601})
 }
+
+func TestRestoreKeepsTheHourlyUsageOfABatchJob(t *testing.T) {
+	h := newHarness(t, 2)
+	backup := h.takeBackup()
+	job := h.startBatchJob(newBatchSpec(""))
+	earlier, err := h.core.GetRecord(job.GetId())
+	h.check(err)
+	h.advance(time.Hour + time.Minute)
+	if later, _ := h.core.GetRecord(job.GetId()); later.GetVersion() <= earlier.GetVersion() {
+		t.Errorf("the record has version %d after an hour, expected more than %d, so that hosts copy it", later.GetVersion(), earlier.GetVersion())
+	}
+	h.reportRecords(h.restoreManagers(backup), h.names...)
+	owners := h.core.GetUsage(&gangpb.GetUsageRequest{}).GetOwners()
+	if len(owners) != 1 || owners[0].GetUsage().GetBatchCpuSeconds() < time.Hour.Seconds() {
+		t.Errorf("usage is %v, expected at least one CPU-hour", owners)
+	}
+}
