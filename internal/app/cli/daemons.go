@@ -70,7 +70,7 @@ func (a *application) newAgentCommand() *cobra.Command {
 	flags.Var(&agent.ReservedMemory, "reserved-memory", "memory for ranks (default: half of the machine's)")
 	addAgentStorageFlags(flags, &agent.StagingMemory, &agent.StorageBandwidth)
 	flags.BoolVar(&agent.SharedCPUs, "shared-cpus", false, "other agents use the same CPUs, so none is exclusive")
-	flags.StringArrayVar(&agent.HiddenPaths, "hide", nil, "`path` that jobs must not read, besides the data directory (repeatable)")
+	flags.StringArrayVar(&agent.HiddenPaths, "hide", nil, "`path` that jobs must not read, besides the configuration, the token and the nodes' data directories (repeatable)")
 	addNeighborCgroupsFlag(flags, &agent.NeighborCgroups)
 	addHealthCheckFlags(flags, &agent.HealthCheck, &agent.HealthCheckInterval)
 	agent.StopTimeout = config.Duration(daemon.DefaultStopTimeout)
@@ -103,6 +103,6 @@ func addHealthCheckFlags(flags *pflag.FlagSet, command *string, interval *config
 }
 
 func addAgentStorageFlags(flags *pflag.FlagSet, stagingMemory, storageBandwidth *config.Size) {
-	flags.Var(stagingMemory, "staging-memory", "further memory that holds changed pages during a checkpoint (default: half of --reserved-memory)")
+	flags.Var(stagingMemory, "staging-memory", "further memory that holds changed pages during a checkpoint (default: half of --reserved-memory, or less to leave an eighth of the machine's memory)")
 	flags.Var(storageBandwidth, "storage-bandwidth", "bytes per second that a host's disk and link sustain for checkpoints (default: automatic)")
 }

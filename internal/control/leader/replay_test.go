@@ -104,6 +104,18 @@ func TestCanceledTaskStaysWhileAnotherTaskDoes(t *testing.T) {
 	}
 }
 
+func TestTaskWithAConflictStaysWhileAnotherTaskDoes(t *testing.T) {
+	h := newHarness(t, 3)
+	first := h.run(newTaskSpec(newSpec(1), &gangpb.ArrayTask{}))
+	second := h.run(newTaskSpec(newSpec(1), &gangpb.ArrayTask{JobNumber: first.GetNumber(), Index: 1}))
+	checkpointID := h.commitOutput(second, success).GetCheckpoint().GetId()
+	h.check(h.core.ConfirmOutput(admin, &gangpb.ConfirmOutputRequest{Job: second.GetId(), CheckpointId: checkpointID, IsInOutputDirectory: true, Conflict: "conflict: stations"}))
+	h.commitOutput(first, success)
+	if h.displaceFinishedJobs(); h.countSummaries(first) != 2 {
+		t.Fatal("the task with a conflict has expired before the one with unfetched output")
+	}
+}
+
 func TestCheckpointWithoutAHolderIsNotDisplaced(t *testing.T) {
 	h := newHarness(t, 3)
 	failed := h.commitOutput(h.run(newSpec(1)), failure)

@@ -193,7 +193,7 @@ func (c *Core) listExpiredJobs(include func(*job) bool) []*job {
 	return expired
 }
 
-// expireJobs keeps each task that did not succeed for as long as another task of its array stays, because the rest
+// expireJobs keeps each task that did not succeed, or whose files are in conflict, for as long as another task of its array stays, because the rest
 // would pass for an array that succeeded. Tasks that succeeded may go first, so that one kept task does not keep 1,000 records.
 func (c *Core) expireJobs(expired []*job) {
 	if len(expired) == 0 {
@@ -207,7 +207,7 @@ func (c *Core) expireJobs(expired []*job) {
 		remainingCounts[j.getArrayKey()]--
 	}
 	expired = slices.DeleteFunc(expired, func(j *job) bool {
-		return j.getArrayTask() != nil && j.GetState() != stateSucceeded && remainingCounts[j.getArrayKey()] > 0
+		return j.getArrayTask() != nil && (j.GetState() != stateSucceeded || j.explainUnwrittenOutput() != "") && remainingCounts[j.getArrayKey()] > 0
 	})
 	if len(expired) > 0 {
 		c.chains.dropMetDependencies(expired...)
