@@ -462,3 +462,25 @@ func TestWriteAfterARestartReachesAPublishedFileThatTheHostHasTaken(t *testing.T
 	j.publish(Publication{IsFinal: true})
 	ExpectEqual(t, "the files", listFileContents(t, j.WorkingDirectory), "log:second log.1:first")
 }
+
+func TestWriteExaminesAllNamesOfAPublishedFile(t *testing.T) {
+	for name, test := range map[string]struct {
+		jobScripts                []string
+		hostScript, expectedFiles string
+	}{
+		"removed name":  {[]string{"ln first last"}, "rm first", "last:old last:new"},
+		"replaced name": {[]string{"ln first last"}, "sed -i s/old/other/ first", "first:other last:old last:new"},
+		"third name":    {[]string{"ln first second", "echo one >second", "ln first last"}, "", "first:one first:new last:one last:new second:one second:new"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			j := startPublishingJob(t, map[string]string{"first": "old\n"}, PublishedPaths{All: true})
+			for _, script := range test.jobScripts {
+				j.runAndPublish(script)
+			}
+			RunOnHost(j.WorkingDirectory, test.hostScript)
+			j.mounts[0].RunScript(t, "echo new >>last")
+			j.publish(Publication{IsFinal: true})
+			ExpectEqual(t, "the files", listFileContents(t, j.WorkingDirectory), test.expectedFiles)
+		})
+	}
+}

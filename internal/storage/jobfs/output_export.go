@@ -44,7 +44,7 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	} else {
 		finder.Changes.Notes = notes
 	}
-	finder.linkRenamedInputs(manifest)
+	finder.linkRenamedInputs(manifest, current.undoneChanges)
 	finder.omitWrittenVersions(additions.WrittenVersions)
 	finder.Changes.RequireCapableClient()
 	var files []SavedFile
@@ -129,7 +129,11 @@ func FindChanges(current *Tree, manifest *jobfspb.InputManifest, options ChangeO
 }
 
 // linkRenamedInputs makes the new name of an unchanged file a hard link of its old one, if a live base has other names of it. A copy would separate them.
-func (f *changeFinder) linkRenamedInputs(manifest *jobfspb.InputManifest) {
+func (f *changeFinder) linkRenamedInputs(manifest *jobfspb.InputManifest, undoneChanges []*jobfspb.UndoneChange) {
+	isUndone := map[string]bool{}
+	for _, change := range undoneChanges {
+		isUndone[string(change.Path)] = true
+	}
 	inputs := map[uint64]*jobfspb.Entry{}
 	for _, input := range manifest.Entries {
 		if key := input.HardLinkKey; key != 0 && input.FirstChangeTime > inputs[key].GetFirstChangeTime() {
@@ -137,7 +141,9 @@ func (f *changeFinder) linkRenamedInputs(manifest *jobfspb.InputManifest) {
 		}
 	}
 	for entry, node := range f.files {
-		if entry.LinkedInput == nil && node.Version == 0 && !entry.IsRestoredInput {
+		// A superseded path counts as restored at its next import. The base still has that input, unless a rolled-back run has changed it.
+		_, wasSuperseded := f.tailStarts[string(entry.Path)]
+		if entry.LinkedInput == nil && node.Version == 0 && (!entry.IsRestoredInput || wasSuperseded && !isUndone[string(entry.Path)]) {
 			entry.LinkedInput = inputs[node.live.GetHardLinkKey()]
 		}
 	}

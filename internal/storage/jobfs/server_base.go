@@ -166,7 +166,7 @@ func (s *Server) updateBaseEntry(c *call, directory *Inode, name string) error {
 			return err
 		}
 	} else if entry != nil && !entry.isBase {
-		if err := s.checkPublishedEntry(c, entry); err != nil || entry.Child != nil {
+		if err := s.checkPublishedLinks(c, entry); err != nil || entry.Child != nil {
 			return err
 		}
 	} else if entry != nil && directory.Base == nil {

@@ -21,6 +21,8 @@ const (
 	permissionBits = 0o777
 	// maxAdoptedModeCount bounds Tree.adoptedModes, of which a resume needs those after its checkpoint.
 	maxAdoptedModeCount = 1 << 12
+	// maxCheckedLinkCount bounds the examinations of one lookup.
+	maxCheckedLinkCount = 64
 )
 
 // isPublishedVersion reports whether n has not changed since watchPublishedFiles selected it.
@@ -137,6 +139,24 @@ func (s *Server) checkPublishedEntries(c *call, directory *Inode, listing map[st
 // mayBeSuperseded is false for a file that a rank has locked or open for writing.
 func (n *Inode) mayBeSuperseded() bool {
 	return n.isPublishedVersion() && !n.closeState.isOpen && len(n.sharing.locks) == 0 && !n.sharing.isLogFile
+}
+
+// checkPublishedLinks is checkPublishedEntry. If entry stays, it also checks the other names of its file, which a change through entry would publish again.
+func (s *Server) checkPublishedLinks(c *call, entry *Link) error {
+	node := entry.Child
+	if err := s.checkPublishedEntry(c, entry); err != nil || entry.Child == nil || len(node.Links) == 1 || len(node.Links) > maxCheckedLinkCount || !node.mayBeSuperseded() {
+		return err
+	}
+	// Once node has fewer names, entry may be superseded too.
+	for _, other := range append(slices.Clone(node.Links), entry) {
+		if other.Child == nil {
+			continue
+		}
+		if err := s.checkPublishedEntry(c, other); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkPublishedEntry removes entry if it is published and superseded.
