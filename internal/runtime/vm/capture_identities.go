@@ -40,10 +40,16 @@ func readDescriptorIdentity(pid int, number int32) (fileview.Identity, error) {
 	return fileview.ReadIdentity(unix.AT_FDCWD, procfs.FormatPath(pid, "fd/"+strconv.Itoa(int(number))))
 }
 
-// readPathIdentity returns false for a path that is missing, or leads through the job directory.
+// readPathIdentity returns false for a path that is missing, or leads through the job directory and is not that itself.
 func (vm *VM) readPathIdentity(root handle, path string) (fileview.Identity, bool) {
 	if vm.paths.leadsThroughJobDirectory(path, vm.config.JobDirectory) {
-		return fileview.Identity{}, false
+		source := vm.findJobDirectorySource()
+		if source == "" || path != filepath.Clean(vm.config.JobDirectory) {
+			return fileview.Identity{}, false
+		}
+		// The mount point is in another root, as below $HOME, where a lookup would be a request. The source is the same inode.
+		native, err := fileview.ReadIdentity(unix.AT_FDCWD, source)
+		return native, err == nil
 	}
 	file, err := root.openBelow(path, unix.O_PATH, 0)
 	if err != nil {

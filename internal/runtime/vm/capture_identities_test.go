@@ -4,6 +4,10 @@ import (
 	"strconv"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
 )
 
@@ -27,5 +31,23 @@ func TestUnusedPathsAreAllKeptAndRefreshedInTurn(t *testing.T) {
 		if lookupCounts[path] != 2 {
 			t.Fatalf("path %s was looked up %d times, expected once in the first snapshot and once in the next three", path, lookupCounts[path])
 		}
+	}
+}
+
+func TestJobDirectoryInAnotherRootKeepsItsIdentity(t *testing.T) {
+	const home, jobDirectory = "/home/user", "/home/user/run"
+	source := t.TempDir()
+	config := Config{JobDirectory: jobDirectory, Sandbox: sandbox.Config{Mounts: []sandbox.Mount{
+		{Source: source, Target: jobDirectory, Writable: true}, {Source: source, Subpath: "home", Target: home, Writable: true},
+	}}}
+	vm := &VM{config: config, paths: newPathClassifier(config, nil).addJobRoots(config)}
+	expected, err := fileview.ReadIdentity(unix.AT_FDCWD, source)
+	check(t, err)
+	// The root handle is invalid, because no lookup may pass through the job directory.
+	if actual, found := vm.readPathIdentity(-1, jobDirectory); !found || actual.Key != expected.Key {
+		t.Errorf("the identity of %s is %v (found: %t), expected %v", jobDirectory, actual.Key, found, expected.Key)
+	}
+	if _, found := vm.readPathIdentity(-1, home); found {
+		t.Errorf("%s has an identity, expected none", home)
 	}
 }

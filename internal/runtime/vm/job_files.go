@@ -76,16 +76,25 @@ func (c pathClassifier) leadsThroughJobDirectory(path, jobDirectory string) bool
 	return false
 }
 
+// findJobDirectorySource returns the host path that is mounted at Config.JobDirectory, or "".
+func (vm *VM) findJobDirectorySource() string {
+	index := slices.IndexFunc(vm.config.Sandbox.Mounts, func(mount sandbox.Mount) bool { return mount.Target == vm.config.JobDirectory })
+	if index < 0 {
+		return ""
+	}
+	return vm.config.Sandbox.Mounts[index].Source
+}
+
 // locateJobFile gives a path in the job directory to a file of it that has none. /proc shows "/" for an open file
 // that was renamed out of the root by which it was opened, and another path once the host has renamed or removed a root. A restore finds the file by its inode.
 func (vm *VM) locateJobFile(reference fileReference) fileReference {
 	path, isDeleted := strings.CutSuffix(reference.path, deletedSuffix)
-	index := slices.IndexFunc(vm.config.Sandbox.Mounts, func(mount sandbox.Mount) bool { return mount.Target == vm.config.JobDirectory })
-	if class, _ := vm.paths.classify(path); class == classJob || index < 0 {
+	source := vm.findJobDirectorySource()
+	if class, _ := vm.paths.classify(path); class == classJob || source == "" {
 		return reference
 	}
 	var top unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, vm.config.Sandbox.Mounts[index].Source, unix.AT_STATX_DONT_SYNC, 0, &top) == nil &&
+	if unix.Statx(unix.AT_FDCWD, source, unix.AT_STATX_DONT_SYNC, 0, &top) == nil &&
 		top.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 && unix.Mkdev(top.Dev_major, top.Dev_minor) == reference.key.device {
 		if reference.path = filepath.Clean(vm.config.JobDirectory); isDeleted {
 			reference.path += deletedSuffix

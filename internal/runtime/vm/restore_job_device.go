@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -20,10 +22,12 @@ const (
 	firstReleaseBlockSize = 64 << 10
 )
 
-// recoverJobDevice handles an image of the first release, which has no identities. The job directory's inode numbers
-// do not change, and a program that depends on the device number of an open file has that number in its memory.
+// recoverJobDevice handles an image without the job directory's identity: one of the first release, or of a release up to 2566f39d
+// if that directory is in another root. Its inode numbers do not change, and a program that depends on the device number of
+// an open file has that number in its memory.
 func (r *Restoration) recoverJobDevice(table *fileview.Table) error {
-	if len(r.state.PathIdentities) > 0 {
+	directory := filepath.Clean(r.vm.config.JobDirectory)
+	if slices.ContainsFunc(r.state.PathIdentities, func(saved *vmpb.PathIdentity) bool { return string(saved.Path) == directory }) {
 		return nil
 	}
 	for _, native := range r.listDevices(classJob) {
