@@ -108,7 +108,8 @@ func (c *Core) permitStops() {
 
 // isStopBlocked reports whether the stop of h would now cost a job work that can still be saved.
 func (c *Core) isStopBlocked(h *host) bool {
-	upCount := len(c.listHostNames(func(other *host) bool { return !other.isAbsent() && !other.health.mayStop }))
+	// A suspected host counts, because hosts return one by one after an outage.
+	upCount := len(c.listHostNames(func(other *host) bool { return !other.isDown() && !other.health.mayStop }))
 	if upCount < requiredCopyCount {
 		return false
 	}

@@ -442,3 +442,18 @@ func TestIdleHostStopsAtOnceUnlessTheLastCutOfAnotherNeedsIt(t *testing.T) {
 	h.reportHealth(idle[1], &gangpb.HostHealth{IsStopping: true})
 	h.expectStopPermission(idle[1], false)
 }
+
+func TestStopWaitsForHostsThatAreOnlySuspected(t *testing.T) {
+	h := newHarness(t, 3)
+	stopping := h.startBatchJob(newBatchSpec("")).GetCoordinator()
+	for name, a := range h.agents {
+		if name != stopping {
+			a.state = agentPaused
+		}
+	}
+	h.advance(30 * time.Second)
+	h.reportHealth(stopping, &gangpb.HostHealth{IsStopping: true})
+	h.expectStopPermission(stopping, false)
+	h.advance(2 * time.Minute)
+	h.expectStopPermission(stopping, true)
+}

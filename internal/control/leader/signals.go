@@ -72,17 +72,19 @@ func (c *Core) appendSignal(j *job, number int32, target gangpb.SignalTarget) *g
 
 // estimateRankRunTime returns how long the ranks of a running job have run, without rollbacks.
 func (c *Core) estimateRankRunTime(j *job) time.Duration {
-	checkpoint := j.GetCheckpoint()
-	sinceCut := min(c.now.Sub(j.record.GetStateTime().AsTime()), j.GetSpec().GetCheckpointInterval().AsDuration())
+	checkpoint, reachedAt := j.GetCheckpoint(), c.hostsByName[j.GetCoordinator()].getReachedAt()
+	// The ranks are known to have run only while some host reached theirs.
+	endTime := c.now.Add(-max(c.uptime-reachedAt-maxProgressAge, 0))
+	sinceCut := min(endTime.Sub(j.record.GetStateTime().AsTime()), j.GetSpec().GetCheckpointInterval().AsDuration())
 	if checkpoint.GetCutTime() != nil {
-		sinceCut = min(sinceCut, c.now.Sub(checkpoint.GetCutTime().AsTime())-checkpoint.GetPause().AsDuration())
+		sinceCut = min(sinceCut, endTime.Sub(checkpoint.GetCutTime().AsTime())-checkpoint.GetPause().AsDuration())
 	}
 	runTime := checkpoint.GetTimeAccount().GetRunTime() + max(sinceCut, 0)
 	if account := j.progress.GetTimeAccount(); account != nil {
-		// The ranks may have been held or frozen since the cut. They have run on since the report only while some host reached theirs.
+		// The ranks may have been held or frozen since the cut.
 		unreported := maxProgressAge
 		if j.progress.GetOutage() == nil {
-			unreported = max(unreported, c.hostsByName[j.GetCoordinator()].getReachedAt()-j.progressAt)
+			unreported = max(unreported, reachedAt-j.progressAt)
 		}
 		runTime = min(runTime, account.GetRunTime()+unreported)
 	}

@@ -75,3 +75,16 @@ func TestWarningIsSentOnceForEachTimeLimit(t *testing.T) {
 	h.expectSignals(job, 10, 10)
 	h.expectEventCount(gangpb.EventTimeLimitWarning, 2)
 }
+
+func TestNewLeaderDoesNotDateASignalByTheSilenceOfTheJobsHost(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.run(newSpec(1))
+	h.advance(40 * time.Second)
+	h.agents[job.GetCoordinator()].state = agentPaused
+	h.failOver()
+	h.advance(20 * time.Second)
+	h.sendSignal(job, 10, "")
+	if actual := h.getJob(job.GetId()).GetSignals()[0].GetRunTime().AsDuration(); actual < 40*time.Second || actual > 42*time.Second {
+		t.Errorf("the signal has the running time %v, expected 40s to 42s", actual)
+	}
+}
