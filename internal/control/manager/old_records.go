@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/control/leader"
@@ -40,6 +41,25 @@ func (c *recordsCheck) observeHost(host string, revisions *gangpb.DiskRevisions)
 		}
 	}
 	return nil
+}
+
+// computeRevisionLimit returns the highest revision in seen that the term may send to hosts. A deposed leader's disk may
+// have revisions of the next term already, which that term would take for commits that it has lost.
+func (c *recordsCheck) computeRevisionLimit(seen *gangpb.DiskRevisions) (limit uint64) {
+	for _, revision := range seen.GetByManager() {
+		limit = max(limit, revision)
+	}
+	return min(limit, c.term.GetConfirmedRevision())
+}
+
+// buildTermRevisions returns a copy of seen that has the term's ID, and no revision above limit.
+func (c *recordsCheck) buildTermRevisions(seen *gangpb.DiskRevisions, limit uint64) *gangpb.DiskRevisions {
+	revisions := proto.CloneOf(seen)
+	revisions.TermId = c.termID
+	for name, revision := range revisions.ByManager {
+		revisions.ByManager[name] = min(revision, limit)
+	}
+	return revisions
 }
 
 // observeReports precedes the term's first answer to a client. The reports that ended the wait for hosts may have

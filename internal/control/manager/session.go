@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pki"
@@ -127,6 +126,7 @@ func (s *controlService) logRefusal(host *gangpb.HostDescription, err error) {
 
 func (d *driver) sendDirectives(ctx context.Context, stream gangpb.Control_ConnectServer, mailbox <-chan *gangpb.HostDirective, diskWitness *witness.Manager) error {
 	var sentRecord *witnesspb.Record
+	var sentLimit uint64
 	// The ticker starts after the first directive, which must be a complete one.
 	ticker := time.NewTicker(math.MaxInt64)
 	defer ticker.Stop()
@@ -140,9 +140,10 @@ func (d *driver) sendDirectives(ctx context.Context, stream gangpb.Control_Conne
 			}
 		case <-ticker.C:
 			directive = &gangpb.HostDirective{Unchanged: true}
-			if record := diskWitness.GetRecord(); record != sentRecord && record.GetSeen() != nil {
-				directive.DiskRevisions, sentRecord = proto.CloneOf(record.GetSeen()), record
-				directive.DiskRevisions.TermId, directive.DiskRevisions.LogicalTime = d.recordsCheck.termID, d.logicalTime.Load()
+			record := diskWitness.GetRecord()
+			if limit := d.recordsCheck.computeRevisionLimit(record.GetSeen()); record.GetSeen() != nil && (record != sentRecord || limit != sentLimit) {
+				directive.DiskRevisions, sentRecord, sentLimit = d.recordsCheck.buildTermRevisions(record.GetSeen(), limit), record, limit
+				directive.DiskRevisions.LogicalTime = d.logicalTime.Load()
 			}
 		case <-d.ctx.Done():
 			return errNotLeader

@@ -30,6 +30,8 @@ type Term struct {
 	client *clientv3.Client
 	// revision is that of this term's write of the leader key.
 	revision int64
+	// confirmedRevision is one at which this term was still the newest.
+	confirmedRevision *atomic.Uint64
 	// countsWrites is set for an external etcd. initialRevision is then the version of writeCountKey.
 	countsWrites    bool
 	initialRevision uint64
@@ -60,7 +62,7 @@ func (t *Term) begin(name string) error {
 	if err != nil {
 		return err
 	}
-	t.revision = response.Header.Revision
+	t.revision, t.confirmedRevision = response.Header.Revision, new(atomic.Uint64)
 	if response, err = t.transact(clientv3.OpGet(lineageKey), clientv3.OpGet(outdatedKey), clientv3.OpGet(writeCountKey)); err != nil {
 		return err
 	}
@@ -82,6 +84,9 @@ func (t *Term) begin(name string) error {
 func (t *Term) GetInitialRevision() (lineage string, revision uint64) {
 	return t.lineage, t.initialRevision
 }
+
+// GetConfirmedRevision returns a revision that includes the term's commits, and that every later term begins with.
+func (t *Term) GetConfirmedRevision() uint64 { return t.confirmedRevision.Load() }
 
 // MarkOutdated stores, for this and all later terms, why the records are known to lack earlier commits.
 func (t *Term) MarkOutdated(reason string) error {
@@ -121,6 +126,7 @@ func (t *Term) transactIf(conditions []clientv3.Cmp, operations ...clientv3.Op) 
 		t.Resign()
 		return nil, err
 	}
+	t.confirmedRevision.Store(uint64(response.Header.Revision))
 	return response, nil
 }
 
