@@ -9,7 +9,7 @@ Cause: two things outweighed the rack: a host that had been slow within the hour
 | As before | 0 of 1,200 |
 | Another rack wins if it takes the next cut | 25 of 800 |
 | Another rack wins if it takes the copy and its later changes | 2 of 1,200 |
-| Another rack wins only over a slow host (chosen) | 0 of the 240 that CI runs |
+| Another rack wins only over a slow host (chosen) | 0 of 1,200 |
 
 Most failed seeds made no commit within six intervals after a host's loss. Their traces were not read; the likely cause is that copies had taken the room of the spare host.
 

@@ -9,7 +9,7 @@ That run's logs were not kept, so this is the cause of a reproduction with the s
 
 | Experiment | Before | After |
 |---|---|---|
-| Six runs of `scaled-night` with 10 ranks of 64 MiB, in which the cuts measured 38% | No full disk | Not run |
+| Six runs of `scaled-night` with 10 ranks of 64 MiB, in which the cuts measured 38% | No abort for a full disk | The same in one run |
 | The simulation, 7 ranks on 10 hosts with 3.27 images, one crash, 150 seeds. Seeds with a rank beside two copies, if cuts measure 40, 25 and 10% | 0, 25, 88 | 0, 1, 52 |
 | Real processes: 3 ranks that change 60%, two `gang checkpoint` in a row, a spare with two copies, an empty spare, one host failure | A rank beside two copies in 3 of 6 runs. One of those had 29 aborted cuts on that disk and a second restart | In 0 of 5 |
 
