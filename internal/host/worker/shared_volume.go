@@ -284,13 +284,21 @@ func (j *job) receiveVolume(ctx context.Context, current *operation, rankImages 
 	if current.arrivingVolume, err = loadVolume(ctx, image); err != nil {
 		return err
 	}
-	if len(moving.Committed.GetAddresses()) == 0 {
-		return image.Fetch(ctx)
+	if len(moving.Committed.GetAddresses()) > 0 {
+		// A newer checkpoint may release the older image before the comparison has read it.
+		if err := j.fetchVolumeChanges(ctx, image, previous, moving.Committed.Reference, sources); !errors.Is(err, store.ErrLost) {
+			return err
+		}
 	}
+	return image.Fetch(ctx)
+}
+
+// fetchVolumeChanges compares image with previous or, if that is nil, with the image of committedReference.
+func (j *job) fetchVolumeChanges(ctx context.Context, image *store.Image, previous *loadedVolume, committedReference []byte, sources []string) error {
 	if previous != nil {
 		return image.FetchChanges(ctx, previous.image)
 	}
-	committed, err := j.config.Store.OpenImage(ctx, j.id, moving.Committed.Reference, sources)
+	committed, err := j.config.Store.OpenImage(ctx, j.id, committedReference, sources)
 	if err != nil {
 		return err
 	}
