@@ -97,13 +97,19 @@ func (c *checker) checkSaved(job *jobHistory, rollbacks []rollback) {
 // rank's step at the request, or the one at which it resumed if it restarted before the reply.
 func (j *jobHistory) findSavedStep(rank int, request Record) (savedStep int) {
 	var incarnation uint64
+	// A process can make a step after the status of the next incarnation, so the status at its start counts.
+	incarnations := map[process]uint64{}
 	for _, record := range j.steps {
+		key := record.Step.getProcess()
+		if _, isKnown := incarnations[key]; !isKnown {
+			incarnations[key] = j.getStatus(record.Time - record.Step.IdleTime).Incarnation
+		}
 		switch step := record.Step; {
 		case step.Rank != rank:
 		case record.Time <= request.Operation.StartTime:
-			savedStep, incarnation = step.Current, j.getStatus(record.Time).Incarnation
+			savedStep, incarnation = step.Current, incarnations[key]
 		case record.Time <= request.Time:
-			savedStep, incarnation = min(savedStep, step.Previous), j.getStatus(record.Time).Incarnation
+			savedStep, incarnation = min(savedStep, step.Previous), incarnations[key]
 		case incarnation != request.Operation.Incarnation:
 			return min(savedStep, step.Previous)
 		default:
