@@ -32,7 +32,7 @@ func expandArrays(ctx context.Context, cluster *client.Client, references []stri
 		}
 	}
 	for _, reference := range references {
-		if len(tasks[reference]) > 1 && !isJobName(ctx, cluster, reference) {
+		if len(tasks[reference]) > 0 && !isJobName(ctx, cluster, reference) {
 			expanded = append(expanded, tasks[reference]...)
 		} else {
 			expanded = append(expanded, reference)
