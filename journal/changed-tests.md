@@ -312,3 +312,8 @@ A reader who wrote none of them (model-labelled) compared each test that lost a 
 | `TestOutageInEachStepOfAnOperation`, the shared directory's random tests, the dashboard's widths | No restart in "move Place"; hard links by default, so the seeds give other schedules; one more width | Stricter |
 
 The remaining changes add tests, or follow a new signature or a shared helper.
+
+## The fault checker's failures by chance (2027-01-10)
+
+`checkOperations` accepts six more true reasons, each with evidence, `checkSlotWaits` omits quarantined hosts, and `findSavedStep` takes the incarnation at a process's start.
+[fault-testing.md](fault-testing.md#failures-by-chance-and-a-review-of-the-rules-2027-01-10) has each case. No earlier case of the checker's unit tests changed, and all broken builds are caught.

@@ -369,3 +369,28 @@ Still not judged:
 - A queued job's wait is not bounded during a fault, under limits, or on 20 hosts or more.
 - A restart may still come 5 s after its fault, and a checkpoint request across a restart keeps its exemption: the client cannot know when its request reached a leader.
 - In CI, the default timeouts meet 13 kinds of faults, the outages and these two tests. The audit's round "campaign with default timeouts" has all 30, and CI has no time for it.
+
+## Failures by chance, and a review of the rules (2027-01-10)
+
+CI failed once at seed 2: a migration's pre-copy found that its rank had just exited at the job's end. The error was true, and the checker knew the job's end only by other words.
+The product is unchanged there: a wait for the exit's report could block on a process whose main thread alone has exited, and the move would gain nothing.
+
+A reader who wrote none of the rules (model-labelled) compared them with each path on which the product fails a request, and ran up to 11 clusters on 6 CPUs.
+A list of the failed operations that only a nearby, unrelated restart or full cluster had excused found more than the failed rounds did.
+
+| Case | Seen | Now |
+|---|---|---|
+| "The VM has exited" at the job's end | CI, and 2 of 124 short jobs under frequent moves | Needs the job's end, a fault or a restart |
+| A slow link is quarantined 0.6 s after the recovery, for 28 s | Failed `TestCampaignWithDefaults` at seed 1 | The history records quarantines. One of a host that has had a fault counts until the next recovery, also for waits for slots |
+| A host is listed as ready while it replaces its session, or a connection to it is in its back-off | 5 times, up to 0.5 s after the recovery, excused by chance | For as long as the fault may cause a restart, an error of a connection is accepted, and the fault's hosts have no free slots |
+| "Rank N is already on HOST", after another request's move | 3 times, excused by chance. The rule had only the leader's wording | Needs another migration |
+| A request times out behind the job's other migrations, which have no order | With three times the operations | Needs other migrations for most of its time, and one that succeeded |
+| "The job is ending" for ranks that a fault has failed | By reading | Needs the job's end or a restart |
+| An ended incarnation's process makes a step after the next status, and a checkpoint seems to have saved it | A false P1 at seed 8. The rule is older than 54c180b9 | A step belongs to the incarnation in which its process began |
+| Two faults of the product | 1 and 2 rounds | [A paused leader](bug-paused-leader-stops-cluster.md), [a commit during a move](bug-commit-fails-move-of-files.md) |
+
+The third case is a time window, because no client sees a connection's back-off. So are the 5 s on either side of a refusal in which a restart, the job's end or a full cluster counts.
+The rules for time limits and grace periods needed no change: the upper bound exceeded the limit by 6.2 to 8.6 s in five runs.
+
+Against 54c180b9, which judged no failed operation, the checker is looser in three ways. A deadline that falls into an observer's gap moves to 1 s after its end. A job that no observer saw passes if gaps
+cover half of its steps' time, and its output is still compared. A process whose incarnation's status arrives late counts as the older one's, which matters only if it makes no step between a checkpoint's reply and a rollback.
