@@ -664,16 +664,3 @@ func TestLockMovesAWritableDescriptorBetweenEmptyVersions(t *testing.T) {
 		})
 	}
 }
-
-func TestConversionOfAnFlockMovesTheDescriptor(t *testing.T) {
-	m := startSharedModel(t, 0, "printf old >registry")
-	converter, writer := m.jobs[0], m.jobs[1]
-	descriptor := converter.mount.open("registry", unix.O_RDWR)
-	defer unix.Close(descriptor)
-	Check(unix.Flock(descriptor, unix.LOCK_SH))
-	writer.mount.RunScript(t, "flock registry sh -c 'printf newer >registry'")
-	writer.waitForLockClaims(t)
-	m.publish(writer, true)
-	Check(unix.Flock(descriptor, unix.LOCK_EX))
-	ExpectEqual(t, "the contents under the exclusive lock", string(Must(readDescriptor(descriptor))), "newer")
-}

@@ -172,7 +172,7 @@ func (s *Server) executeLockRequest(c *call, request *jobfspb.LockRequest) error
 		if err := s.claimLock(c, requested); err != nil {
 			return err
 		}
-		c.isFirstLock = c.isFirstLock || len(sharing.locks) == 0 && requested.kind != jobfspb.Lock_TYPE_UNLOCKED || isFlockUpgrade(sharing.locks, requested)
+		c.isFirstLock = c.isFirstLock || len(sharing.locks) == 0 && requested.kind != jobfspb.Lock_TYPE_UNLOCKED
 		locks := applyLock(sharing.locks, requested)
 		if len(locks) > len(sharing.locks) && s.lockCount >= maxLockCount {
 			return wire.GuestError(unix.ENOLCK)
@@ -221,12 +221,6 @@ func (s *Server) executeLockRequest(c *call, request *jobfspb.LockRequest) error
 		c.mount.lockWaits[c] = struct{}{}
 	}
 	return errDeferred
-}
-
-// isFlockUpgrade reports whether requested converts a shared flock, which is the only one of locks, to an exclusive one. That counts as
-// a first lock, because a shared lock has no claim. Unlike that of fcntl, the conversion is not atomic, so a program must read again.
-func isFlockUpgrade(locks []heldLock, requested heldLock) bool {
-	return len(locks) == 1 && requested.isFlock && requested.kind == jobfspb.Lock_TYPE_EXCLUSIVE && locks[0].kind == jobfspb.Lock_TYPE_SHARED && locks[0].hasSameOwner(requested)
 }
 
 // isDeadlock reports whether the owner of conflict waits, directly or through other owners, for that of requested.
