@@ -7,9 +7,9 @@ Cause: a snapshot saves such a file once it has no name, but only the job's own 
 Fix: each snapshot first reads the link counts of those files, side by side. It waits 100 ms at most, and a later result applies to the next snapshot.
 Their contents are saved if the removed ones total at most 4 GiB, so that a replaced data set cannot fill the disks of a job that no fault would have hit.
 
-Test: `test/regression/directory/replaced-large-file-is-never-saved` and `TestCheckpointSavesALargeOpenFileThatTheHostHasRemoved`.
+Test: `test/regression/directory/replaced-large-file-is-never-saved` and `TestCheckpointSavesALargeOpenFileThatTheHostHasRemoved`. An independent test (model-labelled) showed the same loss in a drain without a fault, and its script passes too.
 
-Cost: one `statx` in the pause for each large open file, and one copy of a removed one.
+Cost: one `statx` in the pause for each large open file, which was not timed, and one copy of a removed one.
 
 ## What remains
 

@@ -11,6 +11,7 @@ Found by the audit of promises (K2). There are three cases.
 ## Choices
 
 - A batch job that may connect to the outside takes the cut only with `--requeue`. A restore resets its connections, which made [periodic checkpoints](batch-checkpoints.md) worse than starting over.
+- One that publishes only through its messages takes none, so the fault checker keeps its exemption for that job (K89).
 - A fault after that cut does not repeat a batch job's stop, because it would run the handler of a job twice that is promised to run once.
 - Taking the newest checkpoint by default would also keep the files. But it drops the earlier checkpoint, and may only repeat the script's exit. `--before-stall` already refuses after a publication.
 - Logs do not count, since nearly every failure prints a line. Nor do removals.

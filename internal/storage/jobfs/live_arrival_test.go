@@ -484,3 +484,14 @@ func TestWriteExaminesAllNamesOfAPublishedFile(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondRenameRemovesADirectoryThatTheHostHasMovedBack(t *testing.T) {
+	j := startPublishingJob(t, map[string]string{"queue/item/input": "work\n"}, PublishedPaths{All: true})
+	j.runAndPublish("mkdir running; mv queue/item running")
+	j.runAndPublish("echo done >running/item/result")
+	RunOnHost(j.WorkingDirectory, "mv running/item queue")
+	time.Sleep(fsclient.BaseDirectoryLifetime) // The cached names expire.
+	j.mounts[0].RunScript(t, "mv queue/item running")
+	j.publish(Publication{IsFinal: true})
+	ExpectEqual(t, "the paths", runInDirectory(t, j.WorkingDirectory, "find queue running | sort"), "queue running running/item running/item/input running/item/result")
+}

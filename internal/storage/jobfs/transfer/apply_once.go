@@ -66,6 +66,10 @@ func (a *applier) forgetUndoneChanges(newMoves []*jobfspb.DirectoryMove) {
 		keepKey(describeRemoval(input), string(input.Path))
 	}
 	for _, removal := range a.changes.OutputRemovals {
+		// The host may have moved the job's output to a path whose earlier removal is complete.
+		if hasArrived(newMoves, getJobPath(string(removal.Path))) {
+			delete(applied, computeOutputRemovalKey(removal))
+		}
 		keepKey(describeOutputRemoval(removal), string(removal.Path))
 	}
 	for _, update := range a.changes.Updates {
@@ -81,6 +85,17 @@ func (a *applier) forgetUndoneChanges(newMoves []*jobfspb.DirectoryMove) {
 			keepKey(describeRemoval(entry.ReplacedInput), string(entry.Path))
 		}
 	}
+}
+
+// hasArrived reports whether the file at jobPath had another path before moves.
+func hasArrived(moves []*jobfspb.DirectoryMove, jobPath string) bool {
+	formerPath := jobPath
+	for _, move := range slices.Backward(moves) {
+		if moved, isBelow := dirformat.ReplacePathPrefix(formerPath, string(move.NewPath), string(move.OldPath)); isBelow {
+			formerPath = moved
+		}
+	}
+	return formerPath != jobPath
 }
 
 // dropOmittedChanges takes the removals and updates that are left to a later transfer out of the listing.
