@@ -387,6 +387,7 @@ A list of the failed operations that only a nearby, unrelated restart or full cl
 | A request times out behind the job's other migrations, which have no order | With three times the operations | Needs other migrations for most of its time, and one that succeeded |
 | "The job is ending" for ranks that a fault has failed | By reading | Needs the job's end or a restart |
 | An ended incarnation's process makes a step after the next status, and a checkpoint seems to have saved it | A false P1 at seed 8. The rule is older than 54c180b9 | A step belongs to the incarnation in which its process began |
+| A daemon whose log has stalled writes several records at once, and the harness parsed none of them | A panic at the first fault of seed 1, for lack of a known leader | The harness reads lines |
 | Two faults of the product | 1 and 2 rounds | [A paused leader](bug-paused-leader-stops-cluster.md), [a commit during a move](bug-commit-fails-move-of-files.md) |
 
 The third case is a time window, because no client sees a connection's back-off. So are the 5 s on either side of a refusal in which a restart, the job's end or a full cluster counts.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -32,7 +33,7 @@ type logRecord struct {
 
 // logServer is a FUSE file system with one log file for each node. A node's write returns only
 // after the trigger has run, so a trigger kills or pauses an unmodified executable at an exact
-// step of a protocol.
+// step of a protocol. A node whose write has timed out runs on, and the trigger then finds it at a later step.
 type logServer struct {
 	fs.Inode
 	mountPoint string
@@ -53,6 +54,8 @@ type logServer struct {
 type logFile struct {
 	fs.Inode
 	server *logServer
+	// partialLine is the end of the writes so far, after the last newline. The server's mu guards it.
+	partialLine []byte
 }
 
 func startLogServer(t *testing.T, mountPoint, outputPath string) *logServer {
@@ -115,14 +118,25 @@ func (f *logFile) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.
 	return nil, fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH, 0
 }
 
+// Write takes any part of the log, because a node whose write has timed out queues its records.
 func (f *logFile) Write(_ context.Context, _ fs.FileHandle, data []byte, _ int64) (uint32, syscall.Errno) {
 	s := f.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, _ = s.file.Write(data)
+	text := slices.Concat(f.partialLine, data)
+	length := bytes.LastIndexByte(text, '\n') + 1
+	f.partialLine = text[length:]
+	for line := range bytes.Lines(text[:length]) {
+		s.handleLineLocked(line)
+	}
+	return uint32(len(data)), 0
+}
+
+func (s *logServer) handleLineLocked(line []byte) {
+	_, _ = s.file.Write(line)
 	var record logRecord
-	if json.Unmarshal(data, &record) != nil {
-		s.hasPanics = s.hasPanics || bytes.HasPrefix(data, []byte("panic: ")) || bytes.HasPrefix(data, []byte("fatal error: "))
+	if json.Unmarshal(line, &record) != nil {
+		s.hasPanics = s.hasPanics || bytes.HasPrefix(line, []byte("panic: ")) || bytes.HasPrefix(line, []byte("fatal error: "))
 	}
 	s.eventCounts[record.Event]++
 	if record.Event == "leader_elected" {
@@ -134,5 +148,18 @@ func (f *logFile) Write(_ context.Context, _ fs.FileHandle, data []byte, _ int64
 	if s.trigger != nil {
 		s.trigger(record)
 	}
-	return uint32(len(data)), 0
+}
+
+func TestLogServerParsesLinesAcrossWrites(t *testing.T) {
+	output, err := os.Create(filepath.Join(t.TempDir(), "nodes.log"))
+	requireSuccess(t, err)
+	server := &logServer{file: &queuedWriter{file: output}, eventCounts: map[string]int{}}
+	defer server.file.Close()
+	file := &logFile{server: server}
+	for _, data := range []string{`{"node":"a","event":"leader_elected"}` + "\n" + `{"event":"job_held"}` + "\n" + `{"event":`, `"job_held"}` + "\n", "panic: ", "reason\n"} {
+		_, _ = file.Write(t.Context(), nil, []byte(data), 0)
+	}
+	if leader, count := server.getLeader(), server.countEvents("job_held"); leader != "a" || count != 2 || !server.hasPanics {
+		t.Errorf("the leader is %q, with %d events and hasPanics=%t, expected \"a\", 2 and true", leader, count, server.hasPanics)
+	}
 }
