@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
@@ -27,4 +29,20 @@ func TestCancellationDuringTheCommitOfASuspensionRestartsTheRanksForSIGTERM(t *t
 			t.Errorf("the job has the stop request %v and checkpoint %d, expected a repeated one and the suspension's", job.GetStopRequest(), job.GetCheckpoint().GetId())
 		}
 	}
+}
+
+func TestJobThatWaitsToRepeatItsStopIsNotSuspended(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.run(newSpec(6))
+	h.check(h.core.SetDraining(job.GetCoordinator(), true))
+	request, err := h.buildCommit(job)
+	h.check(err)
+	request.Continuation = gangpb.Continuation_CONTINUATION_SUSPEND
+	h.check(h.core.CancelJob(admin, job.GetId()))
+	h.check(h.core.CommitCheckpoint(job.GetCoordinator(), request))
+	h.advance(time.Second)
+	_, err = h.core.SuspendWaitingJob(admin, job.GetId())
+	h.expectCode(err, codes.FailedPrecondition)
+	h.advance(2 * time.Minute)
+	h.expectJob(job, "canceled", 1, "")
 }

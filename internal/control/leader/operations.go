@@ -156,6 +156,9 @@ func (c *Core) SuspendWaitingJob(caller pki.Identity, reference string) (isSuspe
 	if err != nil {
 		return false, err
 	}
+	if j.isRepeatingStop() {
+		return false, status.Errorf(codes.FailedPrecondition, "cannot suspend job %s: it is ending", j.GetId())
+	}
 	if j.isSuspendRequested = j.isPlaced(); j.GetPreemptedBy() != "" || j.record.GetResumedIncarnation() != 0 {
 		// It must not resume by itself.
 		j.PreemptedBy, j.waitReason, j.record.ResumedIncarnation = "", "", 0
