@@ -664,3 +664,13 @@ func TestLockMovesAWritableDescriptorBetweenEmptyVersions(t *testing.T) {
 		})
 	}
 }
+
+func TestFileThatWasEmptiedUnderItsLockIsPublishedAlthoughItIsReopened(t *testing.T) {
+	m := startSharedModel(t, 0, "echo old >queue")
+	j := m.jobs[0]
+	j.mount.RunScript(t, "flock queue sh -c ': >queue'")
+	j.waitForLockClaims(t)
+	defer unix.Close(j.mount.open("queue", unix.O_WRONLY|unix.O_APPEND))
+	m.publish(j, false)
+	ExpectEqual(t, "the published queue", runInDirectory(t, m.base, "cat queue"), "")
+}

@@ -52,6 +52,8 @@ type sharingState struct {
 	lockClaim       *lockClaim
 	queryExpiry     time.Time
 	hasHadLockClaim bool
+	// isEmptiedUnderLock is the result of isGuardedTruncation for the newest change of the contents.
+	isEmptiedUnderLock bool
 	// lockVersions is set by recordLockVersion.
 	lockVersions lockVersions
 

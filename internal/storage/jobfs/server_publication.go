@@ -193,7 +193,9 @@ func (s *Server) recordCompletion(node *Inode, sequence uint64) {
 	if state.sequence <= s.publication.published || state.isProvisional() {
 		state.firstSequence = sequence
 	}
-	state.sequence, state.closedSize, state.isOpen, state.isOverwritten, state.isSynced, node.record = sequence, node.size, false, false, false, nil
+	state.sequence, state.closedSize, state.isOpen, state.isOverwritten, node.record = sequence, node.size, false, false, nil
+	// The next holder must see that version even if the job opens the file again.
+	state.isSynced = node.size == 0 && node.sharing != nil && node.sharing.isEmptiedUnderLock
 }
 
 // recordContentChange follows a change of node from the offset start on.
@@ -202,8 +204,11 @@ func (s *Server) recordContentChange(c *call, node *Inode, start, previousSize u
 		return
 	}
 	s.recordGuardedWrite(node)
-	state := &node.closeState
-	if state.changeSequence = s.tree.takeSequence(); start < previousSize || s.isGuardedTruncation(c, node) {
+	state, isEmptied := &node.closeState, s.isGuardedTruncation(c, node)
+	if isEmptied || node.sharing != nil {
+		node.getSharing().isEmptiedUnderLock = isEmptied
+	}
+	if state.changeSequence = s.tree.takeSequence(); start < previousSize || isEmptied {
 		state.rewriteSequence = state.changeSequence
 	}
 	// A creation or truncation precedes the open that it is part of. A handle may be from an incarnation that tracked no closes.
