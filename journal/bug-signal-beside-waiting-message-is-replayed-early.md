@@ -8,4 +8,4 @@ Fix: nothing tells whether the ranks compute during a wait, so each side takes t
 
 Tests: `TestDelayedCallCountsTowardTheTimeOfALaterSignal`, `test/regression/workflows/signal-beside-waiting-message-is-replayed-early`.
 
-Cost: a replayed signal can be late by the waits. One that is sent after a replay with such a wait can still be early in a second replay from the same checkpoint.
+Cost: a replayed signal can be [late by the waits](bug-signal-after-blocked-call-is-replayed-late.md). One that is sent after a replay with such a wait can still be early in a second replay from the same checkpoint.
