@@ -104,7 +104,7 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&j.OutputDirectory, "output", j.OutputDirectory, "`directory` that receives the files that the job changed")
 	flags.StringVar(&j.WorkingDirectory, "wdir", j.WorkingDirectory, "`directory` in which the program starts, relative to the input directory (also -wdir, --chdir)")
 	flags.StringArrayVar(&j.OutputOnly, "output-only", nil, "`path` in the input of a directory, or a link to one, that the job sees empty (repeatable)")
-	flags.StringArrayVar(&j.WrittenPaths, "write", nil, "upload this `path` too, and write the job's changes back to it (repeatable)")
+	flags.StringArrayVar(&j.WrittenPaths, "write", nil, "let the job change this `path` too, and write its changes back (repeatable)")
 	flags.StringArrayVar(&j.PublishedPaths, "publish", nil, "write the closed files in this `directory` after each checkpoint, relative to the input directory (repeatable)")
 	flags.StringSliceVar(&j.After, "after", nil, "start once this `job` or ensemble has succeeded, with its output laid over the input (repeatable)")
 	flags.StringSliceVar(&j.OutboundDestinations, "connect", nil, "let the job connect to this `address`[/BITS][:PORT] outside it; for administrators (repeatable)")
