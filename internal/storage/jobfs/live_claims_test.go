@@ -674,3 +674,18 @@ func TestFileThatWasEmptiedUnderItsLockIsPublishedAlthoughItIsReopened(t *testin
 	m.publish(j, false)
 	ExpectEqual(t, "the published queue", runInDirectory(t, m.base, "cat queue"), "")
 }
+
+func TestLockAfterARestartRepeatsNoClosedTruncation(t *testing.T) {
+	m := startSharedModel(t, 0, "echo old >queue")
+	j := m.jobs[0]
+	j.mount.RunScript(t, ": >queue")
+	m.publish(j, false)
+	const flags = unix.O_RDWR | unix.O_APPEND
+	_, descriptor := j.reopenAfterRestart(j.mount, j.mount.open("queue", flags), flags, func() {
+		RunOnHost(m.base, "printf item >>queue")
+		j.restart()
+	})
+	defer unix.Close(descriptor)
+	Check(unix.Flock(descriptor, unix.LOCK_EX))
+	ExpectEqual(t, "the queue", string(Must(readDescriptor(descriptor))), "item")
+}

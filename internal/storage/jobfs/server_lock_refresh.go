@@ -80,8 +80,9 @@ func (s *Server) refreshLockedFile(c *call) error {
 	if err := prepareMove(c, node, directory, entry.getChild()); err != nil {
 		return err
 	}
-	// An unpublished truncation applies to the newer version too.
-	isTruncated := entry.getChild() == node && node.Base == nil && node.isOnlyOpened() && !node.isPublishedVersion() && (entry.IsInput || node.closeState.rewriteSequence > 0)
+	// The truncation of a file that has stayed open applies to the newer version too. One that a close has completed precedes that version.
+	isTruncated := entry.getChild() == node && node.Base == nil && node.isOnlyOpened() && node.closeState.changeSequence > node.closeState.sequence && !node.isPublishedVersion() &&
+		(entry.IsInput || node.closeState.rewriteSequence > 0)
 	s.moveDescriptors(node, directory, name, status)
 	if c.lock.hasRefreshed = true; isTruncated {
 		return s.resizeFile(c, node, 0)
