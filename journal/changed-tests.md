@@ -317,3 +317,9 @@ The remaining changes add tests, or follow a new signature or a shared helper.
 
 `checkOperations` accepts six more true reasons, each with evidence, `checkSlotWaits` omits quarantined hosts, and `findSavedStep` takes the incarnation at a process's start.
 [fault-testing.md](fault-testing.md#failures-by-chance-and-a-review-of-the-rules-2027-01-10) has each case. No earlier case of the checker's unit tests changed, and all broken builds are caught.
+
+## A pause between a commit and its publication
+
+| Test | Change | Verdict |
+|---|---|---|
+| `reports/longer-replay-loses-mkdir-claim` | If a checkpoint has saved the `mkdir` before the pause, it omits the replay's wait and compares the files. It passed at once if that checkpoint was published, and failed if it was not yet | Its author finds it stricter: [the runs](continuous-integration.md#repetitions-of-the-tests-since-54c180b9). Not reviewed |

@@ -127,3 +127,28 @@ had succeeded could not deliver their output. `TestCampaign` and `TestFilesKeepI
 `TMPDIR` in memory avoids it.
 
 **Fixed sleeps** remain in about 45 reproducers. Most of those that were read are the trigger, or give the bug time to act where the fixed product has no event. A slow machine can make such a script miss its bug.
+
+## Repetitions of the tests since 54c180b9
+
+The scripts shared 4 CPUs, 9 to 16 at a time, at load averages of 65 to 345. An expected failure had to print its own message. A third of the runs had a `DEBUG` trap that sleeps for up to 2.5 s before 3 of 8 top-level
+commands. It shows a race with the product's timers, which contention alone hides, because it slows both sides.
+
+| Scripts that CI runs | Runs | For each script | Wrong results |
+|---|---|---|---|
+| The 97 that changed up to f3c16c23 | 1,014 | 4 to 19, and 4 to 6 for the 22 that take over 16 s | 0 |
+| The 47 that changed from then to 859dfc6a, each on the newest commit | 1,183 | 22 to 46 | 0 |
+
+So few runs cannot exclude a rate of 1% for one script, so the scripts were also read, and suspected races were forced:
+
+| Script | Suspicion | Result |
+|---|---|---|
+| `reports/longer-replay-loses-mkdir-claim` | The pause falls between an early checkpoint's commit and its publication, which were 130 ms apart. The replay then never waits | It failed 2 of 2 runs with a pause at the commit, and 0 of 3 since it tests the checkpoint's ID. It still fails with 54c180b9 |
+| `reports/replay-loses-claims-beyond-64`, `reports/reused-temporary-name-fails-rename` | The same pause | Each passed 2 of 2 |
+| `clients/second-host-without-space-loses-output` | The store frees 372 KiB 38 ms after the commit, possibly after the disk was filled | A wrong guess: the store's reserve of 1.25 MiB exceeds that. Freeing 800 KiB changed nothing |
+| `directory/mkdir-finds-removed-directory` | It needs the bug in one of 12 rounds | 43 of 72 rounds showed it, so about one run in 50,000 passes unexpectedly if the rounds are independent. Unchanged |
+
+**Two cores.** Each package passed once on 2 CPUs at f3c16c23, with no unexpected skip, mostly beside other tests on them. `test/e2e` had them to itself and took 780 s; it skips two noise tests that need four CPUs.
+`test/fault` ran at 2be49542 in three parts, in 620 s, and **`TestOutages` did not run**. The leader, the coordinator, the manager and `daemon` passed again at 9e3b4a51. The other packages' later changes,
+the broken builds, the emulated machines and the scripts had no run on two cores.
+
+**The race detector.** The Go tests that were added up to fc244891, except those of `test/fault`, passed 20 runs each on 2 or 4 shared CPUs. The leader's had only 4 to 12, for lack of time.
