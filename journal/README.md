@@ -52,6 +52,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [overlapping-operations](overlapping-operations.md): Saves beside migrations
 - [moves-over-real-links](moves-over-real-links.md): Remedies beside saves, on separate machines
 - [zones](zones.md): Isolating ranks from batch jobs with cgroups
+- [goodput-under-noise](goodput-under-noise.md): Where the time goes under noise
 - [reported-goodput](reported-goodput.md): Counting load that is never named
 - [stalled-jobs](stalled-jobs.md): Finding deadlocks, and keeping the checkpoint from before one
 
@@ -112,6 +113,7 @@ Each file records one decision: the problem, the options with their figures, and
 - [interrupted-publications](interrupted-publications.md): A publication through a crash of its writer
 - [handover](handover.md): A published path belongs to the host again
 - [claims](claims.md): One winner among jobs for a name or a lock
+- [open-bugs-of-shared-directories](open-bugs-of-shared-directories.md): Fixes that were built and not kept
 - [former-outputs](former-outputs.md): What a successor gets of files that were published and undone
 - [lost-files](lost-files.md): Open files that lose their name
 - [locked-updates](locked-updates.md): Updates under a lock
@@ -196,5 +198,5 @@ Each file records one decision: the problem, the options with their figures, and
 
 ## Bugs
 
-[open-bugs](open-bugs.md) has the bugs that remain, and what was tried. [known-bug-verdicts](known-bug-verdicts.md) has the state of those of 2566f39d. Each `bug-*.md` records a fixed bug with its cause, fix, test and cost.
+[open-bugs](open-bugs.md) has the bugs that remain, and what was tried. [known-bug-verdicts](known-bug-verdicts.md) has the state of those of 2566f39d. [closing-check](closing-check.md) has the last check of the promises under faults. Each `bug-*.md` records a bug with its cause, its fix or the attempts, its test and the cost.
 Most have the name of their [reproducer](../test/regression/README.md).

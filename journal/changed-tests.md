@@ -323,3 +323,11 @@ The remaining changes add tests, or follow a new signature or a shared helper.
 | Test | Change | Verdict |
 |---|---|---|
 | `reports/longer-replay-loses-mkdir-claim` | If a checkpoint has saved the `mkdir` before the pause, it omits the replay's wait and compares the files. It passed at once if that checkpoint was published, and failed if it was not yet | Its author finds it stricter: [the runs](continuous-integration.md#repetitions-of-the-tests-since-54c180b9). Not reviewed |
+
+An independent review (model-labelled), by reading, compared these changes with the rules before them:
+
+| Change | Verdict |
+|---|---|
+| Reasons of failed operations (aeb684d5) | **Looser.** A quarantine of a host that has had any fault excuses every error, and omits that host from the check of slots. For 5 s after a fault, any unreachable host or `EOF` passes. A starved move passes if others fill half of its time. 54c180b9 judged no failed operation and no wait for slots |
+| `findSavedStep` (20da9f33) | As strict, unless a status arrives late and the rank makes no step between a checkpoint and a crash |
+| Reading the nodes' logs by lines (bd19db0c) | Stricter |

@@ -2,12 +2,13 @@
 
 These verdicts are **model-labelled**, by a reviewer who wrote none of the fixes. They come from reading the code, tests, documents and journal at 5a13be72.
 The review ran no test. It checked that each named test exists, and read the assertions of those behind a fix, except where a row says "not verified".
+The rows of K2, K4, K9, K14, K16, K17, K19, K20, K26, K33 and K73 were updated later, from the records of their fixes and attempts.
 
 | Verdict | Count | Meaning |
 |---|---|---|
 | fixed | 10 | A passing test covers the bug |
-| partly fixed | 38 | The row says what remains |
-| open | 44 | This includes bugs whose fixes were only rejected for their cost |
+| partly fixed | 40 | The row says what remains |
+| open | 42 | This includes bugs whose fixes were only rejected for their cost |
 | impossible | 4 | The row has an argument that no fix exists |
 | no bug | 3 | No promise covers it |
 | run | 1 | For K100 to K107, which had never run |
@@ -21,14 +22,14 @@ A name such as `leads/NAME` is a script in `test/regression`, and "xfail" marks 
 | ID | Bug | Verdict | Evidence |
 |---|---|---|---|
 | K1 | A host failure before large ranks' first full checkpoint loses everything | fixed | `limits/late-memory-misses-first-interval`, and the coordinator's scenario `growth`. A cut follows each doubling of memory. A failure before it commits still returns to the earlier one, which at full size was 502 s after the first step |
-| K2 | `gang resume` undoes files that consumers have seen | open | No test: the fault checker exempts the case (K89). Not tried. `TestResumePublishesOnlyWhatTheRolledBackRunHasChanged` shows only that other files are not published again |
+| K2 | `gang resume` undoes files that consumers have seen | partly fixed | `files/resumed-batch-job-undoes-products` and `files/resume-before-failure-undoes-products`; [the fix](bug-resume-undoes-products.md). Remaining: xfail `files/resume-undoes-output-of-failed-run` and `files/resume-undoes-published-removal` |
 | K3 | Faults around a cancellation lose what the stopping job wrote | partly fixed | `clients/full-second-host-loses-canceled-output`: the files get one copy. Remaining: a second disk with no space at all (xfail `clients/second-host-without-space-loses-output`), and no hosts within 30 s, which `TestRepeatedStopEndsWithoutHosts` asserts |
-| K4 | A restore fails after a large open host file is replaced | open | `TestLargeOpenFileNeedsItsDigestOrItsChangeTime` asserts a refusal. [Three options](replaced-host-files.md#data-sets) were examined and not built. The limit of 32 MiB in a live base has no test, and was not tried |
+| K4 | A restore fails after a large open host file is replaced | partly fixed | `directory/replaced-large-file-is-never-saved`: [later checkpoints save the file](bug-replaced-large-file-is-never-saved.md), up to 4 GiB. Remaining: an earlier checkpoint (xfail `directory/large-file-is-replaced-after-checkpoint`), and [data sets](replaced-host-files.md#data-sets) |
 | K5 | A host failure costs a batch job all its work | open | No test. Periodic checkpoints with `--requeue` were [built and undone](batch-checkpoints.md), because a job with an outbound connection failed from them |
 | K6 | A message in the grace period makes a host failure final | open | Xfail `leads/last-message-prevents-repeated-stop`. [Two designs](one-clock-of-running-time.md#messages-of-a-job-that-is-stopping), neither built |
 | K7 | A static program with all signals blocked outruns its paused agent | partly fixed | `leads/paused-agent-lets-masked-program-run`. Remaining, with no test: an agent that is starved or frozen by a cgroup, and a pending `SIGCONT`; [examined, not built](bug-paused-agent-lets-masked-program-run.md). P2 still promises the bound for a starved agent |
 | K8 | A restore of the managers forgets the newest records | partly fixed | `TestFinishedRestoreKeepsAJobWhoseRecordIsOnHostsThatAreDown` and `TestOriginalManagersTakeACommitOfAnUndoneRestore`. Remaining: the last milliseconds (no test; [an option on paper](record-copies.md#who-keeps-a-copy)), and the release after 10 s, which `TestHolderThatSyncsNoRecordDelaysTheReleaseOnlyUntilTheTimeout` asserts |
-| K9 | One damaged block or one rack can take the last copy | partly fixed | `TestRedirectedCopyStaysOutOfItsWritersRack`. Remaining, not tried: a cut's first plan prefers room and speed to another rack, and no restart falls back to an older checkpoint. `TestLossOfBothCopies` asserts the named failure |
+| K9 | One damaged block or one rack can take the last copy | partly fixed | `TestRedirectedCopyStaysOutOfItsWritersRack` and `TestPlanPrefersASlowHostToTheWritersRack`. Remaining: a plan prefers disk room to another rack (xfail `limits/copies-stay-in-rack-for-free-slots`; [two variants failed](bug-first-plan-uses-writers-rack.md)), and no restart falls back to an older checkpoint. `TestLossOfBothCopies` asserts the named failure |
 | K10 | An idle background server is killed while other ranks need it | open | Xfail `leads/idle-server-is-killed-early`. Termination is undecidable, but this case is not: the server could stay until all ranks have exited. [Two designs](background-processes.md#what-remains), neither built |
 | K11 | Direct transfers into a shared mapping can be lost | open | No test. [Three options](mapped-files.md#another-file-systems-transfer-into-a-mapping-lost-its-data) were examined and not built. That Linux allows no fix is not verified |
 
@@ -38,26 +39,26 @@ A name such as `leads/NAME` is a script in `test/regression`, and "xfail" marks 
 |---|---|---|---|
 | K12 | A pipe keeps the lines of a rolled-back run | impossible | A line that is printed before its checkpoint cannot be taken back, so a pipe is either prompt or exact. [The exact default](redirected-output.md#the-default-for-a-pipe) was built and stalled programs. Xfail `leads/pipe-keeps-rolled-back-number` |
 | K13 | Locks in a live base exclude no other job | partly fixed | `reports/array-tasks-update-under-locks`. Remaining: other users' jobs, jobs that do not publish, programs outside the cluster, locks on directories (xfail `reports/directory-flock-excludes-no-job`), and a file that was opened before another's lock (xfail `reports/unwritten-descriptor-misses-handover`); [the list](claims.md#what-remains) |
-| K14 | A file overwritten for 30 s is published half written | partly fixed | Pauses no longer count (`core/pause-publishes-half-written-file`), and SQLite is exempt (`TestDatabaseIsNeverPublishedInsideATransaction`). The main case remains, and `TestReopenedFileKeepsItsPositionInTheOrder` asserts it; [the options](publication.md#a-file-that-is-opened-again). So does the order of a file that is closed twice |
+| K14 | A file overwritten for 30 s is published half written | partly fixed | Pauses no longer count (`core/pause-publishes-half-written-file`), and SQLite is exempt (`TestDatabaseIsNeverPublishedInsideATransaction`). The main case remains, and `TestReopenedFileKeepsItsPositionInTheOrder` asserts it; [the options](publication.md#a-file-that-is-opened-again). So does the order of a file that is closed twice (xfail `files/marker-precedes-rewritten-data`; [an attempt](open-bugs-of-shared-directories.md)) |
 | K15 | A restart repeats outbound requests | impossible | The server takes no part in a cut, so a job that restarts cannot know or undo what it received. Nothing fences a write that follows its check either. Failing a job with `--no-requeue` instead was [built and taken back](slurm-commands.md) |
-| K16 | A job misses changes of a published file that it holds | partly fixed | `directory/open-published-file-ignores-host-change`. Remaining, with no test: a locked or mapped file, and one with several names ([why](handover.md#what-remains)); and an edit in place that keeps the size and time, which was not tried |
-| K17 | A job misses files that arrive in an uploaded root | open | No test. Without a shared file system, [only the client can read them](output-only-directories.md). A live base for a shared run directory of `gang run` was not tried |
+| K16 | A job misses changes of a published file that it holds | partly fixed | `directory/open-published-file-ignores-host-change`. Remaining: a locked file and an edit that keeps the size and time (xfail `directory/locked-published-file-ignores-host-change` and `directory/edit-keeps-size-and-time`; [both tried](open-bugs-of-shared-directories.md)), and with no test a mapped file or one with several names |
+| K17 | A job misses files that arrive in an uploaded root | open | Xfail `directory/uploaded-root-misses-arrival`. Without a shared file system, [only the client can read them](output-only-directories.md). A live base for a shared run directory of `gang run` was not tried |
 | K18 | A rank continues on a host that lacks a later directory | open | No test. Linux reports no failed lookup, and [requiring every directory](host-view.md#hosts-that-lack-a-directory) was rejected on paper |
-| K19 | A private `$HOME` has stale dot files, and discards their changes | open | No test of the stale file. [A union in FUSE](host-view.md#the-home-directory) was examined and not built. Writing the changes back was not tried |
-| K20 | A resumed job misses others' versions of files that it appended to | partly fixed | `files/appended-file-ignores-equal-size-edit` covers edits after a publication. That a rolled-back name is visible after one is not verified. Paths that are not published are unchanged: no test, not tried |
+| K19 | A private `$HOME` has stale dot files, and discards their changes | open | Xfail `directory/dot-file-change-is-discarded` and `directory/private-home-keeps-open-dot-file`. [Saving the changes](open-bugs-of-shared-directories.md) was built and not kept. [A union in FUSE](host-view.md#the-home-directory) was examined |
+| K20 | A resumed job misses others' versions of files that it appended to | partly fixed | `files/appended-file-ignores-equal-size-edit` covers edits after a publication. That a rolled-back name is visible after one is not verified. Paths that are not published are unchanged: xfail `directory/unpublished-append-hides-edit`, not tried |
 | K21 | Without extended attributes, another's empty directory stays hidden | partly fixed | `directory/unmarked-empty-directory-stays-hidden`. Remaining: a directory that had entries (xfail `directory/used-unmarked-directory-stays-hidden`), and one that a rolled-back run created; [why](bug-unmarked-empty-directory-stays-hidden.md) |
 | K22 | A hard link outside the live bases keeps old contents | open | Xfail `directory/outside-hard-link-stays-old`. [A write in place](live-base.md#hard-links) was rejected on paper |
 | K23 | A late rename by the host splits the results | open | Xfail `directory/late-rename-splits-directory`. A search at the job's end was rejected on paper, because a later rename still escapes it |
 | K24 | A fetch shows a job the file that it removed | fixed | `TestRemovedFileStaysHiddenAtEachStepOfAFetchOfItsAppends` |
 | K25 | A log kept a line computed from a replaced linked file | open | [256 runs did not repeat it](host-view.md#a-linked-file-that-the-host-replaces), and the cause is unknown. `directory/replaced-linked-file-is-inconsistent` would show it, but now runs with a live base. Whether it still exists is not verified |
-| K26 | Brief `EROFS`, `EEXIST` or missing names around replacements | open | No test. [The `EROFS`](live-base.md#what-linux-does-not-allow) and [the missing name on NFS](roots.md#without-rename_exchange) were examined. The `EEXIST` was not tried |
+| K26 | Brief `EROFS`, `EEXIST` or missing names around replacements | open | [The `EROFS`](live-base.md#what-linux-does-not-allow) and [the missing name on NFS](roots.md#without-rename_exchange) were examined. The `EEXIST` has xfail `directory/mkdir-finds-removed-directory`; [its fix](open-bugs-of-shared-directories.md) made `stat` 2.2 times slower |
 | K27 | Managers on old disks can answer from old records | impossible | [Two histories leave the same disks and messages](record-copies.md#an-old-disk-that-answers-clients), so an exact rule must wait for every host, also a dead one. Histories that share no host have no order but their clocks |
 | K28 | A manager with `init` and an empty disk misleads the cluster | partly fixed | `administration/manager-with-init-founds-second-cluster`. Remaining, with no test: a client during an election, or once a new host has joined that manager; [one option was rejected](bug-manager-with-init-founds-second-cluster.md) |
 | K29 | CPU time in `/proc` restarts at zero after a move | open | Xfail `leads/proc-cpu-time-goes-back`. Linux cannot set the counters, and [four other options](proc-cpu-time.md) were rejected on paper |
 | K30 | A restart forgets the opens of a named pipe | fixed | `directory/restart-forgets-pipe-opens`, which requires the data or a failure that names the pipe |
 | K31 | Rare `EINTR`, short counts, repeated epoll edges and clock steps | open | No test. These are what earlier fixes left: [the clock](bug-monotonic-clock-goes-back.md), [`EINTR`](shared-tracer.md), [`sendmmsg`](interrupted-system-calls.md), [epoll](vm-state.md). Not tried again |
 | K32 | Reported goodput can be far from the true one | partly fixed | `TestGoodputOfAProgramWithPhasesEqualsTheTrueOne` and `TestGoodputOfEachRecordedShapeEqualsThatOfItsSteps`. Remaining: a job that never runs undisturbed. At full size it reported 0.53 for 0.45 |
-| K33 | Memory kills are attributed to the wrong cause | partly fixed | `TestKillAboveASlotThatPageCacheHasFilledIsNotItsOwn`. Remaining, with no test: a failure after a tolerated kill has the cause `memory_limit`, and resumes from the older state. [Only its wording changed](recorded-endings.md) |
+| K33 | Memory kills are attributed to the wrong cause | partly fixed | `TestKillAboveASlotThatPageCacheHasFilledIsNotItsOwn`. Remaining (xfail `leads/tolerated-memory-kill-is-the-cause`): a failure after a tolerated kill has the cause `memory_limit`, and resumes from the older state. [An attempt](bug-tolerated-memory-kill-is-the-cause.md) broke other resumes |
 
 ## Crashes and hangs
 
@@ -112,7 +113,7 @@ A name such as `leads/NAME` is a script in `test/regression`, and "xfail" marks 
 | K70 | Some moves cost more than the stall that they end | partly fixed | `TestMoveThatWouldOutlastItsNoiseDoesNotStart`. An early move still costs 7 s, and the 4 of 43 were not measured again; [what was tried](cheaper-moves.md) |
 | K71 | A silent failure costs the eviction wait besides the rollback | open | `TestOutageCosts` measures it, outside CI. It is the price of [surviving outages](suspicion-and-eviction.md). At full size a failure cost 503 s |
 | K72 | A faulty disk rolls its jobs back | partly fixed | `operator/coordinator-cannot-leave-hung-disk`, `operator/writer-cannot-leave-hung-disk` and `TestRecoveredDiskRollsBackNoJob`. Remaining, with no test: unsaved data that the disk cannot return, or that exceeds the memory for it; [the design](faulty-disks.md) |
-| K73 | A reset of one stream restarts the job | partly fixed | `TestBackoffIsReversedWithoutTheOption` covers the stalled agent before Linux 6.15, on a newer kernel. The restart remains; [a copy of every byte](resumable-connections.md#a-reset-of-a-ranks-own-stream) was rejected on paper. The false program failure beyond `fs.aio-max-nr` has no test, and was not tried |
+| K73 | A reset of one stream restarts the job | partly fixed | `TestBackoffIsReversedWithoutTheOption` covers the stalled agent before Linux 6.15, on a newer kernel. The restart remains; [a copy of every byte](resumable-connections.md#a-reset-of-a-ranks-own-stream) was rejected on paper. The false program failure [remains only if all of `fs.aio-max-nr` is in use](bug-aio-limit-hides-reset.md) |
 | K74 | An outage in a move's switchover restarts the job | partly fixed | `TestOutageInEachStepOfAnOperation`, simulated. Remaining: a silent source that keeps no rank, which `TestOutageOfASwitchoversCoordinatorOrSource` asserts; [why](bug-outage-in-switchover-restarts-job.md) |
 | K75 | Overloaded hosts are evicted, and launches wait for none | partly fixed | `TestLaunchWaitsForASilentHostAsLongAsItHasTaken`. An overloaded host is still left after the job's wait; [examined, not built](bug-launch-waits-for-no-host.md) |
 | K76 | Saves slow the job, and take too much CPU time | open | Benchmarks only. After [several optimizations](steps-around-saves.md), a save takes 3.5 to 4.5 CPU s for each GiB against 2.7, and steps take 1.2 times as long at full size |

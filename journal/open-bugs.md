@@ -23,6 +23,7 @@ The README's known issues give the trigger, effect and test of each expected fai
 | `reports/unwritten-descriptor-misses-handover` | [It ends as a conflict](bug-unwritten-descriptor-misses-handover.md) |
 | `reports/directory-flock-excludes-no-job` | Linux keeps a lock on a directory from FUSE |
 | `reports/dashboard-holds-sqlite-database` | [The failure now names the database](bug-dashboard-holds-sqlite-database.md) |
+| Older bugs of shared directories and of `$HOME` | [Six attempts, none kept](open-bugs-of-shared-directories.md) |
 | `workflows/copied-thread-count-is-dropped` | What [the fix for `setenv`](bug-library-thread-count-is-dropped.md) leaves |
 
 ## State of the reproducers of 2566f39d
@@ -31,25 +32,25 @@ Independent tests (model-labelled) supplied 133 scripts for 2566f39d. One is the
 The original `full-disk-discards-all-copies` required an aborted cut as proof of its trigger, which the fix removes. The adopted one requires one redirection and no abort, and has the original's bound of 855 MiB again.
 The original `locked-update-is-lost-silently` now times out, because it waits for one job's end while another holds the lock. [changed-tests](changed-tests.md) compares the adopted forms.
 
-Further tests of 2566f39d and of the fixes reported 56, 26 and then 49 bugs, of which 8, 16 and 16 were regressions of fixes. **The finds are not declining.**
-Of the last 49, 26 were in shared directories, most of them in claims and locks. A third test of claims for locks found one regression, so [they stay](claims.md#the-third-test).
-46 of the 49 are fixed, two of those by undoing a fix. The others are `unwritten-descriptor-misses-handover` and two forms of `script-pipe-loses-and-repeats-lines`.
+Further tests of 2566f39d and of the fixes reported 56, 26, 49 and then 35 bugs, of which 8, 16, 16 and 11 were regressions of fixes. **The finds have not ended**, and about half of them are in shared directories.
+Of the last 35, 22 are fixed, one of those by undoing a fix. The other 13 are expected failures, each with a `bug-*.md`. Most of those were examined on paper only, or not tried.
+One is a regression that stays: `signal-after-blocked-call-is-replayed-late`, which 2566f39d has too. Three more bugs came from the fault campaign and a lead, and are fixed.
 
 The contradictions between documents about a fault's effect on results, the cost of a failure, the causes of restarts, and the atomicity and order of publications were resolved by stating the exceptions. The product is unchanged there, so those exceptions remain open bugs.
 Two promises are still broken: some moves cost more than they gain, and a starved agent does not hold every program. Three adopted scripts of `reports` pass with a note if they lose their race, and only Go tests then cover their bugs.
 
-No tester has had these last changes: open published files at a restore (6cc4c22b), SQLite connections at a lock's handover (7fbd726f), the last fixes of the job's clock and of signals, and the handover of a drained coordinator.
-No fix of shared directories since 54c180b9 has run on NFS: one attempt timed out on overloaded CPUs.
+No tester has run the last fixes of `gang restore --finish`, of the choice of racks and disks, or of AIO contexts. The dashboard's contents, `gang drain --at` and `--rack` have had no independent test.
+`test/qemu/check-nfs` passed once for NFS 3 and 4.2 at f3c16c23, and later fixes have not run there. In a test of locks on NFS, one job exceeded a wait of 300 s on overloaded CPUs, so **a hang is not excluded**.
 
 ## On an idle machine, at 833bab35
 
 | Check | Result |
 |---|---|
-| The scripts of `noise`, three times | 11 passed each time. **`rank-follows-its-batch-neighbor` failed twice**, waiting for the batch job's move, and its one pass took 121 s. The other 17 scripts for an idle machine passed once |
+| The scripts of `noise`, three times | 11 passed each time. **`rank-follows-its-batch-neighbor` failed twice**, waiting for the batch job's move, and its one pass took 121 s. The other 19 scripts for an idle machine passed once. [The move has since become faster](bug-rank-follows-its-batch-neighbor.md#the-slow-move) |
 | LAMMPS with noise on one rank | 48 of 48 episodes were named, after 0.5 s at the median, and re-pinned |
 | LAMMPS without noise, 12 runs of 320 s | No remedy, but 13 detections, and a reported goodput of 0.90 to 0.999 |
 | `scaled-night` with a presave, a rack's failure, and two jobs | The right output, no aborted cut, and no restart without a fault |
-| `scaled-night` with `SHAPE=wide RANK_MIB=128` | The right output, but **29 aborted cuts and a second restart** after one host failure. One host could not write its image, probably for a full disk |
+| `scaled-night` with `SHAPE=wide RANK_MIB=128` | The right output, but **29 aborted cuts and a second restart** after one host failure. One host could not write its image. [A probable cause is fixed](bug-restart-selects-disk-without-room-for-changes.md), and that run was not repeated |
 
 ## What the fixes leave
 
@@ -57,21 +58,21 @@ None of these has a script.
 
 | Area | Bug |
 |---|---|
-| Live bases | The model test of shared directories passes 1,000 seeds, but has no successors or NFS: [handover](handover.md). Claims leave [several cases](claims.md#what-remains). `test -d X && continue; mkdir X` has several silent winners if the jobs put different or large files there. An SQLite connection that has had no transaction can get `EIO` (1 of 3,600 under load). A rolled-back claim that the replay never repeats lasts 5 minutes. A renamed hard link can have a wrong link count inside the job |
+| Live bases | The model test of shared directories passes 1,000 seeds, but has no successors or NFS: [handover](handover.md). Claims leave [several cases](claims.md#what-remains). `test -d X && continue; mkdir X` has several silent winners if the jobs put different or large files there. An SQLite connection that has had no transaction can get `EIO` (1 of 3,600 under load). A rolled-back claim that the replay never repeats lasts 5 minutes. A renamed hard link can have a wrong link count inside the job. **Of random sequences with hard links, 1 to 5% still differ from Linux**, some with stale contents |
 | Transfers | A crash inside one append ends as a conflict. Four windows of a writer's crash repeat a file: [the list](interrupted-publications.md#what-can-still-repeat). A rename's source is not withheld in an uploaded root. In a directory that others can write, a forged attribute can suppress a removal, with a warning |
 | Chains | A successor sees a predecessor's tail once if another program has appended equal lines. A chain needs its first directory if no root contains both directories. After a restore, a pending delivery needs `gang wait` |
 | Memory | A write by a process outside the job goes unseen: [the list](unseen-writes.md#what-remains). Replacing a socket or directory that a process with its own seccomp filter holds still injects a call |
 | Saves | A late redirection can lose, and starved CPUs cause needless ones. A job is held if one link cannot carry an image and its changes in an interval: [save-tail](save-tail.md#what-stands-in-the-way). Changes beyond the staging memory are written in the pause, and a cut during a move has no prestaging. Pauses of eight ranks on a host rose from 59-79 to 73-105 ms |
-| Moves | A move onto a link of 8 Mbit/s during a save holds a job that has only two hosts. One that already follows a sweep is not cut short by `SIGTERM` to its agent. A batch job with 128 busy threads takes 35 to 40 s to move. Moves that make room for a recovery repeat while a rank has unsavable state |
-| Restores of the managers | After an undone restore, a job replays if the leader changes while the hosts with its newer record are down. Seen once each: with 9,000 jobs, `gang jobs` showed old states 20 s after a restore; and a leader restarted a job while it refused commands for too few hosts. With an external etcd, `gang backup` failed through a follower |
+| Moves | A move onto a link of 8 Mbit/s during a save holds a job that has only two hosts. One that already follows a sweep is not cut short by `SIGTERM` to its agent. A throttled batch job with 128 busy threads takes 9 to 33 s to move. Queued moves of a job have no order, so one can starve. Moves that make room for a recovery repeat while a rank has unsavable state |
+| Restores of the managers | After an undone restore, a job replays if the leader changes while the hosts with its newer record are down. Seen once each: with 9,000 jobs, `gang jobs` showed old states 20 s after a restore; and a leader restarted a job while it refused commands for too few hosts. With an external etcd, `gang backup` failed through a follower. By reading: a record that was last saved over 7 days ago is ignored if its hosts return after `gang restore --finish`; and with an external etcd, clock skew can make a restored manager exit |
 | Slurm | A kill of a script's process is not `OUT_OF_MEMORY` if a task of slot 0 was killed too. By reading, a batch job that crashes after a checkpoint shows the log of that checkpoint. [The comparison with Slurm](bug-slurm-comparison.md) omitted piped input, `srun` outside a job, `--signal`, timeouts and memory kills. An agent needs 4 KiB for each file of a job |
 | Stragglers | A rank that is slowed from its start and also waits is found only if its host has a quiet core. Steps of 0.6 s are named after 3 to 4 s. A job that never runs undisturbed reports too high a goodput: 0.53 for 0.45 at full size. Of real models, only LAMMPS has run, for 21 minutes without noise |
-| Disks | A job's log, and writes through the coordinator, do not wait for a save that has the reserve. A job without room waits without limit, and no user's storage is limited. The account omits future files and uploads: [disk account](disk-account.md). After the loss of an output with one copy, `gang wait` gives no file, although `gang resume` works. The checkers do not model such outputs |
-| Timers | A silent link counts as running time for about 2.5 s. A starved agent does not hold a program that blocks all signals. A task whose start is in flight misses a signal. A change of the leader within a warning's lead time can extend the limit by as much. A signal for ranks that run while no host reaches theirs is replayed early. A job that is canceled while it is preempted gets no `SIGTERM` |
+| Disks | A job's log, and writes through the coordinator, do not wait for a save that has the reserve. A job without room waits without limit, and no user's storage is limited. Plans, repairs and moves trust a low measurement of a rank's changes. The account omits future files and uploads: [disk account](disk-account.md). After the loss of an output with one copy, `gang wait` gives no file, although `gang resume` works. The checkers do not model such outputs |
+| Timers | A silent link counts as running time for about 2.5 s. A starved agent does not hold a program that blocks all signals. A task whose start is in flight misses a signal. A change of the leader within a warning's lead time can extend the limit by as much. A signal for ranks that run while no host reaches theirs is replayed early. A job that `gang signal STOP` has stopped gets `SIGTERM` without `SIGCONT` at its time limit (seen once). A stalled disk counts toward the time limit and a warning's lead time. By reading, a job that is canceled while a handover restores it gets no `SIGTERM` |
 | Agents | A clone at its original's address evicts a paused original. Agents that return at new addresses wait for the eviction timeout. A client can meet a foreign manager during an election. With 9,000 queued jobs, a drain copies about 2 inputs a second |
 | Speed | Steps of a memory-bound model after a cut were up to 19% slower, which is [still unexplained](steps-around-saves.md), and not measured again on an idle machine. A save takes 3.5 to 4.5 CPU s for each GiB, against a target of 2.7. A `mkdir` in a published directory takes 2 ms instead of 0.5. `scancel` keeps its order only between jobs 128 apart. Writes of 64 KiB to the job directory take 46% longer than in 54c180b9, and those of 1 MiB 20 to 25%, probably for [the switch to another goroutine](faulty-disks.md#costs) |
 | `scaled-night` | On overloaded CPUs, one more run restarted without a fault. After the failure of a rack, three replica disks were full in one save. No cause is known. On stores with 600 MB free, a job directory was not repaired within 15 s, with no reason shown |
-| Tests | [Some became looser](changed-tests.md), of which only that of replacement hosts is restored. The campaign's time windows, most fixed sleeps and the simulation's broken builds still depend on chance. `memory/collapse-discards-precopy` failed once in about 55 runs on a loaded machine: a move and a cut stalled together for 47 s, for an unknown reason. A disk stall of minutes failed about 50 tests of one run, and about 20 of another, both beside other work. Of the 30 scripts for an idle machine, `zones/several-batch-jobs-get-no-remedy` failed in its set-up, with another placement, while a build loaded its CPUs. `noise/rank-follows-its-batch-neighbor` once took over 90 s. The audit's round `scripts` once made no step for 90 s in successive moves, on overloaded CPUs |
+| Tests | [Some became looser](changed-tests.md), of which only that of replacement hosts is restored. CI does not run three expected failures that race or have had few runs. The campaign's time windows, most fixed sleeps and the simulation's broken builds still depend on chance. `memory/collapse-discards-precopy` failed once in about 55 runs on a loaded machine: a move and a cut stalled together for 47 s, for an unknown reason. A disk stall of minutes failed about 50 tests of one run, and about 20 of another, both beside other work. Of the 30 scripts for an idle machine, `zones/several-batch-jobs-get-no-remedy` failed in its set-up, with another placement, while a build loaded its CPUs. `noise/rank-follows-its-batch-neighbor` once took over 90 s. The audit's round `scripts` once made no step for 90 s in successive moves, on overloaded CPUs |
 
 ## Without a test
 
