@@ -8,4 +8,4 @@ Fix: a version that was emptied under a lock counts as synced. A restart between
 
 Test: `test/regression/reports/reopened-emptied-queue-loses-item` and `TestFileThatWasEmptiedUnderItsLockIsPublishedAlthoughItIsReopened`.
 
-Cost: none.
+Cost: `truncate -s0 file; program >file` can publish the empty file while the job holds any lock.

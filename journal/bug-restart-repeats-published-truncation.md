@@ -8,4 +8,4 @@ Fix: only a truncation that no close has completed is applied. [A related fix](b
 
 Test: `test/regression/reports/restart-repeats-published-truncation`, and `TestLockAfterARestartRepeatsNoClosedTruncation` for a truncation without a lock.
 
-Cost: a closed truncation without a lock is dropped if another job's version arrives before it is published.
+Cost: a closed truncation without a lock was dropped if another job's version arrived before it was published. [That is now a conflict](bug-replaced-empty-queue-repeats-item.md).

@@ -689,3 +689,17 @@ func TestLockAfterARestartRepeatsNoClosedTruncation(t *testing.T) {
 	Check(unix.Flock(descriptor, unix.LOCK_EX))
 	ExpectEqual(t, "the queue", string(Must(readDescriptor(descriptor))), "item")
 }
+
+func TestLockKeepsAnEmptyVersionThatIsNotPublished(t *testing.T) {
+	for _, script := range []string{": >queue", "sed -i 1d queue"} {
+		m := startSharedModel(t, 0, "echo old >queue")
+		j := m.jobs[0]
+		j.mount.RunScript(t, script)
+		descriptor := j.mount.open("queue", unix.O_RDWR|unix.O_APPEND)
+		m.publish(j, false)
+		RunOnHost(m.base, "printf item >>queue")
+		Check(unix.Flock(descriptor, unix.LOCK_EX))
+		ExpectEqual(t, "the queue after "+script, string(Must(readDescriptor(descriptor))), "")
+		Check(unix.Close(descriptor))
+	}
+}

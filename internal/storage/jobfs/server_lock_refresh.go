@@ -32,6 +32,9 @@ func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
 	if isOwn && (entry.getChild() != node || !node.isOnlyOpened() && (!node.isPublishedVersion() || s.findPublishedSequence(entry) == 0)) {
 		return nil, nil
 	}
+	if isOwn && entry.hasUnpublishedEmptyVersion() {
+		return nil, nil
+	}
 	// A lookup may have given the new version an inode.
 	if other := entry.getChild(); other != nil && other != node && (!entry.isBase || other.Children != nil || other.isOpen()) {
 		return nil, nil
@@ -52,6 +55,14 @@ func (s *Server) findNewerVersion(c *call) (*livebase.Status, error) {
 // isOnlyOpened reports whether n is an empty file that an open has created or truncated. That may as well have followed another job's change.
 func (n *Inode) isOnlyOpened() bool {
 	return n.size == 0 && n.closeState.isOpen && !n.live.GetIsExclusive()
+}
+
+// hasUnpublishedEmptyVersion reports whether the job has emptied and closed the file of l, or renamed an empty one onto l, and publications
+// leave that out because the file is open again. Another job's version lacks that change, so it must end as a conflict.
+func (l *Link) hasUnpublishedEmptyVersion() bool {
+	state := l.Child.closeState
+	return state.sequence > 0 && state.changeSequence <= state.sequence && state.isProvisional() && !l.Child.isPublishedVersion() &&
+		(state.rewriteSequence > 0 || l.sequence > state.sequence)
 }
 
 // refreshLockedFile follows the first lock of c.node.

@@ -249,6 +249,8 @@ func (s *Server) recordAttributeChange(node *Inode) {
 // recordWritableOpen follows the opening of a handle. A restoring mount only takes over one of its rank's.
 func (s *Server) recordWritableOpen(mount *attachment, node *Inode) {
 	if node.sharing.opens[mount].writerCount++; s.publication.isTracking && !mount.isRestoring {
+		// An empty version that is published already is not provisional. The image must say so, for a restart.
+		node.closeState.isSynced = node.closeState.isSynced || node.size == 0 && node.isPublishedVersion()
 		node.closeState.isOpen, node.record = true, nil
 	}
 }
