@@ -58,7 +58,7 @@ None of these has a script.
 
 | Area | Bug |
 |---|---|
-| Live bases | The model test of shared directories passes 1,000 seeds, but has no successors or NFS: [handover](handover.md). Claims leave [several cases](claims.md#what-remains). `test -d X && continue; mkdir X` has several silent winners if the jobs put different or large files there. An SQLite connection that has had no transaction can get `EIO` (1 of 3,600 under load). A rolled-back claim that the replay never repeats lasts 5 minutes. A renamed hard link can have a wrong link count inside the job. **Of random sequences with hard links, 1 to 5% still differ from Linux**, some with stale contents |
+| Live bases | The model test of shared directories passes 1,000 seeds, but has no successors or NFS: [handover](handover.md). Claims leave [several cases](claims.md#what-remains). `test -d X && continue; mkdir X` has several silent winners if the jobs put different or large files there. An SQLite connection that has had no transaction can get `EIO` (1 of 3,600 under load, and in 3 of 63 arrays whose tasks each create six databases). A rolled-back claim that the replay never repeats lasts 5 minutes. A renamed hard link can have a wrong link count inside the job. **Of random sequences with hard links, 1 to 5% still differ from Linux**, some with stale contents |
 | Transfers | A crash inside one append ends as a conflict. Four windows of a writer's crash repeat a file: [the list](interrupted-publications.md#what-can-still-repeat). A rename's source is not withheld in an uploaded root. In a directory that others can write, a forged attribute can suppress a removal, with a warning |
 | Chains | A successor sees a predecessor's tail once if another program has appended equal lines. A chain needs its first directory if no root contains both directories. After a restore, a pending delivery needs `gang wait` |
 | Memory | A write by a process outside the job goes unseen: [the list](unseen-writes.md#what-remains). Replacing a socket or directory that a process with its own seccomp filter holds still injects a call |
@@ -72,7 +72,7 @@ None of these has a script.
 | Agents | A clone at its original's address evicts a paused original. Agents that return at new addresses wait for the eviction timeout. A client can meet a foreign manager during an election. With 9,000 queued jobs, a drain copies about 2 inputs a second |
 | Speed | Steps of a memory-bound model after a cut were up to 19% slower, which is [still unexplained](steps-around-saves.md), and not measured again on an idle machine. A save takes 3.5 to 4.5 CPU s for each GiB, against a target of 2.7. A `mkdir` in a published directory takes 2 ms instead of 0.5. `scancel` keeps its order only between jobs 128 apart. Writes of 64 KiB to the job directory take 46% longer than in 54c180b9, and those of 1 MiB 20 to 25%, probably for [the switch to another goroutine](faulty-disks.md#costs) |
 | `scaled-night` | On overloaded CPUs, one more run restarted without a fault. After the failure of a rack, three replica disks were full in one save. No cause is known. On stores with 600 MB free, a job directory was not repaired within 15 s, with no reason shown |
-| Tests | [Some became looser](changed-tests.md), of which only that of replacement hosts is restored. CI does not run three expected failures that race or have had few runs. The campaign's time windows, most fixed sleeps and the simulation's broken builds still depend on chance. `memory/collapse-discards-precopy` failed once in about 55 runs on a loaded machine: a move and a cut stalled together for 47 s, for an unknown reason. A disk stall of minutes failed about 50 tests of one run, and about 20 of another, both beside other work. Of the 30 scripts for an idle machine, `zones/several-batch-jobs-get-no-remedy` failed in its set-up, with another placement, while a build loaded its CPUs. `noise/rank-follows-its-batch-neighbor` once took over 90 s. The audit's round `scripts` once made no step for 90 s in successive moves, on overloaded CPUs |
+| Tests | [Some became looser](changed-tests.md), of which only that of replacement hosts is restored. The audit's round `maintenance` can fail falsely, because its count of free slots omits the jobs that requeue themselves. CI does not run three expected failures that race or have had few runs. The campaign's time windows, most fixed sleeps and the simulation's broken builds still depend on chance. `memory/collapse-discards-precopy` failed once in about 55 runs on a loaded machine: a move and a cut stalled together for 47 s, for an unknown reason. A disk stall of minutes failed about 50 tests of one run, and about 20 of another, both beside other work. Of the 30 scripts for an idle machine, `zones/several-batch-jobs-get-no-remedy` failed in its set-up, with another placement, while a build loaded its CPUs. `noise/rank-follows-its-batch-neighbor` once took over 90 s. The audit's round `scripts` once made no step for 90 s in successive moves, on overloaded CPUs |
 
 ## Without a test
 
