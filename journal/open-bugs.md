@@ -32,14 +32,15 @@ Independent tests (model-labelled) supplied 133 scripts for 2566f39d. One is the
 The original `full-disk-discards-all-copies` required an aborted cut as proof of its trigger, which the fix removes. The adopted one requires one redirection and no abort, and has the original's bound of 855 MiB again.
 The original `locked-update-is-lost-silently` now times out, because it waits for one job's end while another holds the lock. [changed-tests](changed-tests.md) compares the adopted forms.
 
-Further tests of 2566f39d and of the fixes reported 56, 26, 49 and then 39 bugs, of which 8, 16, 16 and 14 were regressions of fixes. **The finds have not ended**, and about half of them are in shared directories.
-Of the last 39, 22 are fixed, one of those by undoing a fix. Four have one cause, and [now end as conflicts](bug-replaced-empty-queue-repeats-item.md). The other 13 are expected failures, each with a `bug-*.md`; most were examined on paper only, or not tried.
+Further tests of 2566f39d and of the fixes reported 56, 26, 49 and then 40 bugs, of which 8, 16, 16 and 14 were regressions of fixes. **The finds have not ended**, and about half of them are in shared directories.
+Of the last 40, 22 are fixed, one of those by undoing a fix. Four have one cause, and [now end as conflicts](bug-replaced-empty-queue-repeats-item.md). The other 14 are expected failures, each with a `bug-*.md`; most were examined on paper only, or not tried.
 One is a regression that stays: `signal-after-blocked-call-is-replayed-late`, which 2566f39d has too. Three more bugs came from the fault campaign and a lead, and are fixed.
+[The closing check](closing-check.md) **found one of the 14**, `leaderless-lock-repeats-id`.
 
 The contradictions between documents about a fault's effect on results, the cost of a failure, the causes of restarts, and the atomicity and order of publications were resolved by stating the exceptions. The product is unchanged there, so those exceptions remain open bugs.
 Two promises are still broken: some moves cost more than they gain, and a starved agent does not hold every program. Three adopted scripts of `reports` pass with a note if they lose their race, and only Go tests then cover their bugs.
 
-No tester has run the last fixes of `gang restore --finish`, of the choice of racks and disks, or of AIO contexts. The dashboard's contents, `gang drain --at` and `--rack` have had no independent test.
+No tester has aimed at the last change of locks (e4c09c69), or run the last fixes of `gang restore --finish`, of the choice of racks and disks, or of AIO contexts. The dashboard's contents, `gang drain --at` and `--rack` have had no independent test.
 `test/qemu/check-nfs` passed once for NFS 3 and 4.2 at f3c16c23, and later fixes have not run there. In a test of locks on NFS, one job exceeded a wait of 300 s on overloaded CPUs, so **a hang is not excluded**.
 
 ## On an idle machine, at 833bab35
