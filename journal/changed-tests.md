@@ -331,3 +331,5 @@ An independent review (model-labelled), by reading, compared these changes with 
 | Reasons of failed operations (aeb684d5) | **Looser.** A quarantine of a host that has had any fault excuses every error, and omits that host from the check of slots. For 5 s after a fault, any unreachable host or `EOF` passes. A starved move passes if others fill half of its time. 54c180b9 judged no failed operation and no wait for slots |
 | `findSavedStep` (20da9f33) | As strict, unless a status arrives late and the rank makes no step between a checkpoint and a crash |
 | Reading the nodes' logs by lines (bd19db0c) | Stricter |
+
+`TestRestoreOfAnOlderBackup` required that `gang restore --finish` deletes an unknown job, which [was the cause of a loss](bug-restore-finish-deletes-job-of-new-hosts.md). It now requires that every host keeps that job, and that a removed job is deleted.

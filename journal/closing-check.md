@@ -1,6 +1,6 @@
 # Closing check
 
-This is an independent test (model-labelled) of commit c8a12cb9, and [a repetition](#repetition-on-e4c09c69) on e4c09c69, the last change of the product. The testers wrote none of it.
+This is an independent test (model-labelled) of commit c8a12cb9, and [a repetition](#repetition-on-e4c09c69) on e4c09c69, the last change of the product but for one help text. The testers wrote none of it.
 
 **The check is not clean.** Both runs found that [locks exclude nothing after 10 s without a leader](bug-leaderless-lock-repeats-id.md), and both met the known loss of a stopping job's output (K3). The other flagged lines are faults of the checkers.
 

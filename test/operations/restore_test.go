@@ -137,17 +137,22 @@ func TestRestoreOfAnOlderBackup(t *testing.T) {
 		})
 	}
 
-	// Only the end of a restore deletes a job of which no record remains, and it keeps the other outputs.
+	// The end of a restore lets hosts delete again. They keep the outputs, and a job whose record a missing host may have.
 	restoreManagers(ctx, t, c, backupPath, newID)
-	testcluster.Must(c.WaitForState(ctx, "unfetched", "succeeded"))(t)
-	if count := countStoringHosts(t, c, newID); count < 2 {
-		t.Fatalf("job %s is stored on %d hosts, expected at least 2", newID, count)
+	unfetchedID := testcluster.Must(c.WaitForState(ctx, "unfetched", "succeeded"))(t).ID
+	storingCount := countStoringHosts(t, c, newID)
+	if storingCount < 2 {
+		t.Fatalf("job %s is stored on %d hosts, expected at least 2", newID, storingCount)
 	}
 	testcluster.Must(c.Run(ctx, "restore", "--finish"))(t)
-	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, "the unknown job is deleted", func() (bool, error) { return countStoringHosts(t, c, newID) == 0, nil }))
-	expectSubstring(t, testcluster.Must(c.Run(ctx, "events"))(t), "which includes the jobs "+newID)
+	expectSubstring(t, testcluster.Must(c.Run(ctx, "events"))(t), "on a host that is down: "+newID)
 	for _, name := range []string{"advanced", "unfetched"} {
 		program.finish(ctx, t, c, name)
 		testcluster.Must(c.Run(ctx, "wait", name))(t)
+	}
+	testcluster.Must(c.Run(ctx, "remove", "unfetched"))(t)
+	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, "the removed job is deleted", func() (bool, error) { return countStoringHosts(t, c, unfetchedID) == 0, nil }))
+	if count := countStoringHosts(t, c, newID); count != storingCount {
+		t.Errorf("the unknown job %s is stored on %d hosts, expected the %d from before the restore's end", newID, count, storingCount)
 	}
 }

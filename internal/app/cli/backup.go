@@ -105,6 +105,6 @@ func (a *application) newRestoreCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&dataDirectory, "data-dir", config.DefaultManagerDirectory, "the manager's data `directory`")
 	command.Flags().StringVar(&authorityDirectory, "authority-dir", "", "`directory` of the certificate authority (default DATA-DIR/authority)")
-	command.Flags().BoolVar(&finishes, "finish", false, "let hosts delete all data that the restored records do not refer to")
+	command.Flags().BoolVar(&finishes, "finish", false, "let hosts delete data again; they keep that of unknown jobs for 7 days")
 	return command
 }
