@@ -332,4 +332,4 @@ An independent review (model-labelled), by reading, compared these changes with 
 | `findSavedStep` (20da9f33) | As strict, unless a status arrives late and the rank makes no step between a checkpoint and a crash |
 | Reading the nodes' logs by lines (bd19db0c) | Stricter |
 
-`TestRestoreOfAnOlderBackup` required that `gang restore --finish` deletes an unknown job, which [was the cause of a loss](bug-restore-finish-deletes-job-of-new-hosts.md). It now requires that every host keeps that job, and that a removed job is deleted.
+`TestRestoreOfAnOlderBackup` required that `gang restore --finish` deletes an unknown job, which [was the cause of a loss](bug-restore-finish-deletes-job-of-new-hosts.md). It now requires that every host keeps that job, and that a removed job is deleted. An independent review (model-labelled) found it as strict.
